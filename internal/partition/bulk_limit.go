@@ -38,7 +38,7 @@ func (b *bulkLimiter) recordCatchUp(byteCount int) {
 // visitBulkLimiters calls visit for each healthy follower that is far behind, and makes progress.
 func (l *leader) visitBulkLimiters(visit func(*bulkLimiter)) {
 	l.visitFollowers(func(f *follower) {
-		isReceivingLog := f.matchIndex >= l.replica.getRetainedBase() && l.isFarBehind(f.nodeID) && f.quietTickCount <= int(lagGracePeriod/tickInterval)
+		isReceivingLog := f.matchIndex >= l.replica.log.GetRetainedBase() && l.isFarBehind(f.nodeID) && f.quietTickCount <= int(lagGracePeriod/tickInterval)
 		if peer := l.worker.view[f.nodeID]; (isReceivingLog || l.replica.outgoing.IsPeerReceiving(f.nodeID)) && peer.IsHealthy() && !peer.IsDiskExhausted() {
 			visit(&f.window.bulkLimiter)
 		}

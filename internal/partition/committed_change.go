@@ -2,6 +2,8 @@ package partition
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 )
 
 // Raft counts the voters of the applied descriptor. If a leader fails between the commit of a
@@ -19,8 +21,8 @@ func (r *replica) findCommittedChange() (index uint64) {
 	if r.isPaused() || newest.ChangeGeneration <= r.descriptor.Generation || newest.GetResumptionCount() != r.descriptor.GetResumptionCount() {
 		return 0
 	}
-	for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
-		if entry.GetType() != pb.EntryConfChangeV2 || entry.GetTerm() != newest.ChangeTerm || entry.GetIndex() <= r.log.commit {
+	for _, entry := range r.log.ListAfter(r.getAppliedIndex()) {
+		if !raftlog.IsConfiguration(entry) || entry.GetTerm() != newest.ChangeTerm || entry.GetIndex() <= r.log.Commit {
 			continue
 		}
 		if decoded, _ := decodeEntry(entry); decoded.Partition.Generation == newest.ChangeGeneration {
@@ -36,7 +38,7 @@ func (r *replica) commitKnownChange() {
 	// Raft may have replaced entries that r.log still has.
 	r.processReady()
 	if index := r.findCommittedChange(); index != 0 && r.leader == nil && !r.hasHealthyLeader() {
-		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(r.log.term), Commit: new(index)})
+		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(r.log.Term), Commit: new(index)})
 		r.processReady()
 	}
 }

@@ -48,7 +48,7 @@ func (r *replica) reportLivenessChange(previous liveness.View) {
 
 // sendHeartbeatResponse answers no particular heartbeat, and so confirms no leadership.
 func (r *replica) sendHeartbeatResponse(leaderID uint64) {
-	r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.worker.nodeID), To: new(leaderID), Term: new(r.log.term)})
+	r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.worker.nodeID), To: new(leaderID), Term: new(r.log.Term)})
 }
 
 // isDemotable reports whether the leader's own view calls for the demotion of voterID.

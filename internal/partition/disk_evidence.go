@@ -27,7 +27,7 @@ func (s *ReplicaStore) applyDiskEvidence() {
 	for _, w := range s.workers {
 		w.applyDiskEvidence(evidence)
 	}
-	s.runOnWorkers(func(_ int, w *worker, finished func()) { w.callAfterSync(finished) }, func() {
+	s.runOnWorkers(func(_ int, w *worker, finished func()) { w.logs.CallAfterSync(finished) }, func() {
 		s.Runtime.Go(func() {
 			s.Engine.Flush()
 			s.ClearDiskEvidence()
@@ -37,18 +37,18 @@ func (s *ReplicaStore) applyDiskEvidence() {
 
 func (w *worker) applyDiskEvidence(evidence nodeenv.DiskEvidence) {
 	for _, r := range w.replicas.Members() {
-		r.log.hasDroppedTail = r.log.hasDroppedTail || evidence.HasDroppedTail
+		r.log.HasDroppedTail = r.log.HasDroppedTail || evidence.HasDroppedTail
 		switch {
-		case evidence.IsCopy && !r.log.isMarked:
+		case evidence.IsCopy && !r.log.HasLostData:
 			r.setMark(true)
-			r.log.isUnconfirmedCopy = true
-		case evidence.IsConfirmed && r.log.isUnconfirmedCopy:
+			r.log.IsUnconfirmedCopy = true
+		case evidence.IsConfirmed && r.log.IsUnconfirmedCopy:
 			r.setMark(false)
 		}
-		r.writeRecord(r.log.makeRecord(r.id, nil))
+		r.writeRecord(nil)
 	}
 	for _, log := range w.emptyLogs {
-		log.isMarked = log.isMarked || evidence.IsCopy
+		log.HasLostData = log.HasLostData || evidence.IsCopy
 	}
 	w.rewriteEmptyLogs()
 }

@@ -41,7 +41,7 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 
 // isReplicating reports whether the voter nodeID can acknowledge new entries.
 func (l *leader) isReplicating(nodeID uint64) bool {
-	needsSnapshot := nodeID != l.worker.nodeID && l.getFollower(nodeID).nextIndex <= l.replica.getRetainedBase()
+	needsSnapshot := nodeID != l.worker.nodeID && l.getFollower(nodeID).nextIndex <= l.replica.log.GetRetainedBase()
 	return l.worker.view[nodeID].IsReachable && !l.replica.isLagging(nodeID) && !needsSnapshot
 }
 

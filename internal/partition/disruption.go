@@ -52,7 +52,7 @@ func (r *replica) getProtectedLeader() (nodeID uint64) {
 // isDisruptiveCandidate reports whether a request for a vote or pre-vote competes with the
 // protected leader. If that node has stepped down, its own campaign gets through.
 func (r *replica) isDisruptiveCandidate(request *pb.Message) bool {
-	leaderID, isPlanned := r.getProtectedLeader(), isTransferVote(request) && request.GetTerm() >= r.log.term
+	leaderID, isPlanned := r.getProtectedLeader(), isTransferVote(request) && request.GetTerm() >= r.log.Term
 	return leaderID != 0 && leaderID != request.GetFrom() && !isPlanned
 }
 
@@ -66,7 +66,7 @@ func (l *leader) interceptNewerTerm(message *pb.Message) (isDropped bool) {
 	case pb.MsgPreVote:
 		senderTerm--
 	}
-	if senderTerm <= l.replica.log.term || isTransferVote(message) {
+	if senderTerm <= l.replica.log.Term || isTransferVote(message) {
 		return false
 	}
 	if l.replica.processReady(); l.session == 0 || l.replica.getRoute().LeaderId == 0 {

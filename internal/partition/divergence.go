@@ -20,7 +20,7 @@ import (
 type termLeader struct{ term, nodeID uint64 }
 
 // hasDiverged reports whether the replica is stopped for a divergence that no resumption has ended.
-func (r *replica) hasDiverged() bool { return r.isCurrentDivergence(r.log.divergedGeneration) }
+func (r *replica) hasDiverged() bool { return r.isCurrentDivergence(r.log.DivergedGeneration) }
 
 func (r *replica) isCurrentDivergence(generation uint64) bool {
 	return generation != 0 && generation/api.GenerationsPerResumption >= r.getNewestDescriptor().GetResumptionCount()
@@ -30,7 +30,7 @@ func (r *replica) isCurrentDivergence(generation uint64) bool {
 func (r *replica) describeHistory() *logpb.History {
 	switch {
 	case r.hasDiverged():
-		return &logpb.History{Generation: r.log.divergedGeneration, HasDiverged: true}
+		return &logpb.History{Generation: r.log.DivergedGeneration, HasDiverged: true}
 	case r.state == nil:
 		return nil
 	}
@@ -79,7 +79,7 @@ func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *
 	if !r.checkSenderGeneration(message.GetTerm() - message.GetTerm()%api.GenerationsPerResumption) {
 		return false
 	}
-	if kind := message.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && message.GetTerm() >= r.log.term {
+	if kind := message.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && message.GetTerm() >= r.log.Term {
 		sender := termLeader{message.GetTerm(), peerID}
 		isCompared := r.descriptor.HasVoter(peerID) || sender == r.mark.comparedLeader
 		if history == nil && !isCompared {
@@ -96,7 +96,7 @@ func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
 	r.worker.replicaStore.Logger.Error("replicas hold different commits, since voters have served from old disks; the partition stops until \"handoffdb partition recover\"",
 		"partition_id", r.id, "applied_index", r.getAppliedIndex())
 	stopped = r.reopenReplica()
-	stopped.log.divergedGeneration = max(generation, r.getNewestDescriptor().Generation)
+	stopped.log.DivergedGeneration = max(generation, r.getNewestDescriptor().Generation)
 	stopped.writeMark(true)
 	stopped.startRecovery()
 	return stopped

@@ -64,12 +64,12 @@ func (w *worker) getDrainStatus() DrainStatus {
 	isUnhealthy := func(nodeID uint64) bool { return !w.view[nodeID].IsHealthy() }
 	for _, r := range w.replicas.Members() {
 		handoff := w.drain.handoffsByPartitionID[r.id]
-		lastIndex := min(handoff.lastIndex, r.log.getLastIndex())
+		lastIndex := min(handoff.lastIndex, r.log.GetLastIndex())
 		switch {
 		case r.isCounted || r.role == raft.StateCandidate && r.canReachQuorum():
 			status.LeaderCount++
-		case r.replicatedIndex < lastIndex && r.isVoter() && !slices.ContainsFunc(r.descriptor.ListReplicas(), isUnhealthy):
-			status.BacklogEntryCount += lastIndex - r.replicatedIndex
+		case r.log.ReplicatedIndex < lastIndex && r.isVoter() && !slices.ContainsFunc(r.descriptor.ListReplicas(), isUnhealthy):
+			status.BacklogEntryCount += lastIndex - r.log.ReplicatedIndex
 			backlogBytes += handoff.byteCount
 		}
 	}
@@ -87,7 +87,7 @@ func (r *replica) trackChunk(chunk *logpb.HandoffChunk, index uint64, isOwn bool
 	if len(chunk.Contexts) == 0 || !isOwn && (index <= handoff.lastIndex || w.view[w.nodeID].IsDraining) {
 		return
 	}
-	if chunk.First && r.replicatedIndex >= handoff.lastIndex {
+	if chunk.First && r.log.ReplicatedIndex >= handoff.lastIndex {
 		handoff.byteCount = 0
 	}
 	handoff.lastIndex, handoff.byteCount = index, handoff.byteCount+len(chunk.Contexts)

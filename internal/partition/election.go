@@ -104,19 +104,19 @@ func (r *replica) getElectionDelay() time.Duration {
 	rank := 0
 	// The order rotates with the partition, so a failed node's leaders spread out.
 	candidates, step := voters, firstRankDelay
-	if r.log.term > 1 {
+	if r.log.Term > 1 {
 		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && (!w.isRivalCandidate(id) || r.isLagging(id)) }), rankDelay
 	}
 	for candidates[(r.id+uint64(rank))%uint64(len(candidates))] != self {
 		rank++
 	}
 	delay := time.Duration(rank) * step
-	if r.election.isPreferred && r.log.term == 1 {
+	if r.election.isPreferred && r.log.Term == 1 {
 		delay = 0
 	}
-	isElecting := r.leaderID == 0 && r.log.vote != 0 && w.view[r.log.vote].IsHealthy() && (r.log.vote != self || r.role == raft.StateCandidate)
+	isElecting := r.leaderID == 0 && r.log.Vote != 0 && w.view[r.log.Vote].IsHealthy() && (r.log.Vote != self || r.role == raft.StateCandidate)
 	// A follower that has only heard of a new term leaves it to that term's candidate.
-	isElecting = isElecting || r.leaderID == 0 && r.log.vote == 0 && r.log.term > 1 && r.role == raft.StateFollower
+	isElecting = isElecting || r.leaderID == 0 && r.log.Vote == 0 && r.log.Term > 1 && r.role == raft.StateFollower
 	shift := min(r.election.failureCount, maxBackoffShift)
 	switch {
 	case isElecting:
@@ -146,7 +146,7 @@ func (r *replica) campaign() {
 		return
 	}
 	r.election.failureCount++
-	if r.isBelowFloor(r.log.getLastPosition()) {
+	if r.isBelowFloor(r.log.GetLastPosition()) {
 		// The voter with the newer log may have lost its whole replica since. A probe
 		// makes it create an empty one, whose own probe lowers the floor.
 		for _, id := range r.descriptor.Voters {
@@ -155,7 +155,7 @@ func (r *replica) campaign() {
 			}
 		}
 	} else {
-		r.election.campaignTime, r.election.failoverTerm = r.worker.loop.Now(), r.log.term+1
+		r.election.campaignTime, r.election.failoverTerm = r.worker.loop.Now(), r.log.Term+1
 		r.worker.metrics.Increment(metrics.Campaigns)
 		_ = r.raft.Campaign()
 		r.markDirty()
@@ -184,11 +184,11 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 		w.metrics.Increment(metrics.VotesWithheld)
 		return false
 	}
-	if request.GetTerm() > r.log.term && (isTransferVote(request) || candidateID == r.leaderID) {
+	if request.GetTerm() > r.log.Term && (isTransferVote(request) || candidateID == r.leaderID) {
 		r.expectLeader(candidateID)
 	}
 	// The candidate cannot win this replica's vote, so waiting for it is pointless.
-	if r.election.failureCount == 0 && position.IsOlderThan(r.log.getLastPosition()) && !w.view[w.nodeID].IsDraining || r.shouldEndSplitVote(request, position) {
+	if r.election.failureCount == 0 && position.IsOlderThan(r.log.GetLastPosition()) && !w.view[w.nodeID].IsDraining || r.shouldEndSplitVote(request, position) {
 		r.campaign()
 	}
 	return true
@@ -201,7 +201,7 @@ func (r *replica) answerDeferredPreVote() {
 	if request == nil || !r.shouldCampaign() {
 		return
 	}
-	if r.election.deferredPreVote = nil; request.GetTerm() > r.log.term && r.getElectionDelay() > 0 && r.checkCandidate(request) {
+	if r.election.deferredPreVote = nil; request.GetTerm() > r.log.Term && r.getElectionDelay() > 0 && r.checkCandidate(request) {
 		r.step(request)
 	}
 }
@@ -214,7 +214,7 @@ func (r *replica) shouldEndSplitVote(request *pb.Message, rivalPosition *api.Log
 		r.worker.view.CanReachMajorityWithout(r.descriptor, rivalID) {
 		return false
 	}
-	position := r.log.getLastPosition()
+	position := r.log.GetLastPosition()
 	winsTie := (r.worker.nodeID < rivalID) == (r.id%2 == 0)
 	return rivalPosition.IsOlderThan(position) || winsTie && !position.IsOlderThan(rivalPosition)
 }
@@ -223,7 +223,7 @@ func (r *replica) shouldEndSplitVote(request *pb.Message, rivalPosition *api.Log
 func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
 	w := r.worker
 	// Appends from a leader with a stalled disk would end every pre-vote early.
-	if r.role == raft.StatePreCandidate && message.GetTerm() == r.log.term && !w.view[message.GetFrom()].IsHealthy() {
+	if r.role == raft.StatePreCandidate && message.GetTerm() == r.log.Term && !w.view[message.GetFrom()].IsHealthy() {
 		return w.loop.Now()-r.election.campaignTime < rankDelay
 	}
 	// A rejection would make the leader offer a snapshot, which the split will make needless.
@@ -239,11 +239,11 @@ func (r *replica) shouldIgnoreLeader(message *pb.Message) bool {
 // voters, since it could consume it and exit before its own seal.
 func (r *replica) campaignIfAsked() {
 	request := r.takeOver
-	if request == nil || request.Term == r.log.term && r.log.getTerm(request.SealIndex) != request.Term {
+	if request == nil || request.Term == r.log.Term && r.log.GetTerm(request.SealIndex) != request.Term {
 		return
 	}
 	r.takeOver = nil
-	if request.Term == r.log.term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.getLastPosition()) && !r.worker.replicaStore.isStopping.Load() {
+	if request.Term == r.log.Term && r.role != raft.StateCandidate && !r.isBelowFloor(r.log.GetLastPosition()) && !r.worker.replicaStore.isStopping.Load() {
 		r.election.failoverTerm = 0
 		r.expectLeader(r.worker.nodeID)
 		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.leaderID), Term: new(request.Term)})

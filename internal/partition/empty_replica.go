@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -25,11 +26,11 @@ func (w *worker) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.
 	partition := w.directory.GetRoute(message.PartitionId).GetPartition()
 	switch body := message.Body.(type) {
 	case *peerpb.PeerMessage_RecoveryProbe:
-		probe, log := body.RecoveryProbe, cmp.Or(w.emptyLogs[message.PartitionId], &raftLog{})
+		probe, log := body.RecoveryProbe, cmp.Or(w.emptyLogs[message.PartitionId], &raftlog.Log{})
 		reply := &api.RecoveryReply{
-			Nonce: probe.Nonce, RecoveryCount: &probe.RecoveryCount, Partition: partition, Term: log.term, Progress: log.progress,
+			Nonce: probe.Nonce, RecoveryCount: &probe.RecoveryCount, Partition: partition, Term: log.Term, Progress: log.Progress,
 			CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(), IsRecovering: true,
-			HeldIndex: log.progress.findEntry(fromNodeID).GetHeldIndex(), Marked: new(w.needsMark(partition) || log.isOlderThan(probe.ExpectedProgress)),
+			HeldIndex: log.Progress.FindEntry(fromNodeID).GetHeldIndex(), Marked: new(w.needsMark(partition) || log.IsOlderThan(probe.ExpectedProgress)),
 		}
 		w.sendRecoveryReply(message.PartitionId, fromNodeID, probe.RelayNodeId, reply)
 	case *peerpb.PeerMessage_Partition:
@@ -42,7 +43,7 @@ func (w *worker) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.
 		return
 	}
 	if partition.HasReplica(w.nodeID) && w.ensureDurableRemoval(partition.Id) && w.replicaStore.claims.addEmptyReplica(partition) {
-		w.addReplica(partition, nil, &raftLog{isMarked: w.needsMark(partition)}).startRecovery()
+		w.addReplica(partition, nil, &raftlog.Log{HasLostData: w.needsMark(partition)}).startRecovery()
 	}
 }
 
@@ -57,7 +58,7 @@ func (w *worker) hasMarkedEmptyLog(partitionID uint64) bool {
 	if empty := w.replicasByID[partitionID]; empty != nil {
 		log = empty.log
 	}
-	return log != nil && log.isMarked
+	return log != nil && log.HasLostData
 }
 
 func (s *ReplicaStore) isExpectedToVote(partition *api.Descriptor) bool {
@@ -84,20 +85,20 @@ func (s *ReplicaStore) observeDirectory() {
 
 // keepEmptyLogs takes the replayed logs that have no state, except those of removed replicas.
 // The directory need not know their partitions yet.
-func (s *ReplicaStore) keepEmptyLogs(logs map[uint64]*raftLog) {
+func (s *ReplicaStore) keepEmptyLogs(logs map[uint64]*raftlog.Log) {
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
 		w, log := s.getWorker(id), logs[id]
 		if w.replicasByID[id] != nil {
 			continue
 		}
-		hasLostState := log.commit > 0 && !storage.HasTombstone(s.Engine, id)
+		hasLostState := log.Commit > 0 && !storage.HasTombstone(s.Engine, id)
 		if hasLostState {
-			s.logLostEntries(id, 0, log.commit)
+			s.logLostEntries(id, 0, log.Commit)
 		}
-		if log.wasEmpty || hasLostState {
-			w.emptyLogs[id] = &raftLog{
-				term: log.term, vote: log.vote, isMarked: log.isMarked || hasLostState,
-				progress: log.progress, recoveryCount: log.recoveryCount,
+		if log.WasEmpty() || hasLostState {
+			w.emptyLogs[id] = &raftlog.Log{
+				Term: log.Term, Vote: log.Vote, HasLostData: log.HasLostData || hasLostState,
+				Progress: log.Progress, RecoveryCount: log.RecoveryCount,
 			}
 		}
 	}
@@ -106,17 +107,17 @@ func (s *ReplicaStore) keepEmptyLogs(logs map[uint64]*raftLog) {
 // rewriteEmptyLogs is part of a checkpoint.
 func (w *worker) rewriteEmptyLogs() {
 	for _, id := range slices.Sorted(maps.Keys(w.emptyLogs)) {
-		w.writeRecord(w.emptyLogs[id].makeRecord(id, nil))
+		w.logs.WriteHardState(id, w.emptyLogs[id])
 	}
 }
 
 // inheritVote gives a new replica the term, the vote and the progress of the empty one before it.
 func (r *replica) inheritVote() {
-	if previous := r.worker.emptyLogs[r.id]; previous != nil && previous.term >= r.log.term {
-		r.log.term, r.log.vote = previous.term, previous.vote
+	if previous := r.worker.emptyLogs[r.id]; previous != nil && previous.Term >= r.log.Term {
+		r.log.Term, r.log.Vote = previous.Term, previous.Vote
 	}
 	if previous := r.worker.emptyLogs[r.id]; previous != nil {
-		r.log.progress, r.log.recoveryCount = previous.progress, previous.recoveryCount
+		r.log.Progress, r.log.RecoveryCount = previous.Progress, previous.RecoveryCount
 	}
 	delete(r.worker.emptyLogs, r.id)
 }

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -37,7 +38,7 @@ func (r *replica) deferOutput(meter storage.Meter) bool {
 // without logging it, which its transactions see as a failover.
 func (l *leader) submitBatch() {
 	count := 0
-	for byteCount := l.replica.log.getBytesAfter(l.replica.getAppliedIndex()); count < len(l.unsubmitted) && byteCount < maxUnappliedBytes; count++ {
+	for byteCount := l.replica.log.GetBytesAfter(l.replica.getAppliedIndex()); count < len(l.unsubmitted) && byteCount < maxUnappliedBytes; count++ {
 		if len(l.unsubmitted[count].Data) > api.MaxEntryBytes {
 			l.unsubmitted = nil
 			l.forceElection()
@@ -62,9 +63,9 @@ func (l *leader) submitBatch() {
 // so they are uncommitted, and become empty entries. Their positions remain, since a
 // restarted voter may refuse its vote to a shorter log.
 func (r *replica) eraseUnsendableEntries() {
-	entries := r.log.listAfter(r.log.commit)
+	entries := r.log.ListAfter(r.log.Commit)
 	first := slices.IndexFunc(entries, func(entry *pb.Entry) bool { return len(entry.Data) > api.MaxPeerMessageBytes })
-	isConfiguration := func(entry *pb.Entry) bool { return entry.GetType() == pb.EntryConfChangeV2 }
+	isConfiguration := func(entry *pb.Entry) bool { return raftlog.IsConfiguration(entry) }
 	// A sole voter commits without sending.
 	if first < 0 || len(r.descriptor.Voters) == 1 || len(r.descriptor.Voters) == 2 && slices.ContainsFunc(entries[:first], isConfiguration) {
 		return
@@ -73,6 +74,6 @@ func (r *replica) eraseUnsendableEntries() {
 	for _, entry := range entries[first:] {
 		erased = append(erased, &pb.Entry{Index: entry.Index, Term: entry.Term})
 	}
-	r.log.append(erased)
-	r.writeRecord(r.log.makeRecord(r.id, erased))
+	r.log.AppendEntries(erased)
+	r.writeRecord(erased)
 }

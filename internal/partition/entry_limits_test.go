@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -79,14 +80,14 @@ func TestRestartErasesEntryThatCouldNotBeReplicated(t *testing.T) {
 		entries := []*logpb.LogEntry{{Term: 2, Data: small}, {Term: 2, Data: oversized}, {Term: 2, Data: small}}
 		node.Append(api.MustMarshal(&logpb.LogBatch{Records: []*logpb.LogRecord{{PartitionId: 1, Term: 2, Commit: 1, FirstIndex: 2, Entries: entries}}}), func() {})
 		node.start(t)
-		replayed := &raftLog{}
+		replayed := &raftlog.Log{}
 		for _, encoded := range node.records {
 			for _, record := range api.MustUnmarshal(encoded, &logpb.LogBatch{}).Records {
-				replayed.replay(record)
+				replayed.ReplayRecord(record)
 			}
 		}
 		for offset, expected := range testCase.expected {
-			if entry := replayed.entries[offset]; len(entry.Data) != expected || entry.GetTerm() != 2 {
+			if entry := replayed.ListAfter(replayed.GetBaseIndex())[offset]; len(entry.Data) != expected || entry.GetTerm() != 2 {
 				t.Errorf("voters %v: entry %d has %d bytes and term %d, expected %d and 2", testCase.voters, entry.GetIndex(), len(entry.Data), entry.GetTerm(), expected)
 			}
 		}

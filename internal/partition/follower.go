@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 )
 
 // commitDelayTicks is how long a follower that has all entries waits for the
@@ -245,7 +247,7 @@ func (f *follower) sendEntries(log logBounds) {
 		f.sendAppend(log, entries)
 		sent.lastIndex, sent.sendTime = f.nextIndex-1, log.now
 		for _, entry := range entries {
-			sent.byteCount += len(entry.Data) + entryOverheadBytes
+			sent.byteCount += len(entry.Data) + raftlog.EntryOverheadBytes
 		}
 		f.inFlight = append(f.inFlight, sent)
 		f.window.consumeGrant(&f.ticket, sent.byteCount)

@@ -51,7 +51,7 @@ func (s *switcher) startCopy() {
 // advanceCopy schedules one chunk whenever the window has room, and ends the phase when
 // the target has applied the last. A copy without another target follows the commit index.
 func (s *switcher) advanceCopy() {
-	attempt, progress, commitIndex := s.attempt, &s.attempt.copy, s.source.getLog().commit
+	attempt, progress, commitIndex := s.attempt, &s.attempt.copy, s.source.getLog().Commit
 	matchIndex, appliedIndex := commitIndex, commitIndex
 	var target *follower
 	if attempt.purpose == purposeTransfer {

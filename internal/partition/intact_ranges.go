@@ -45,7 +45,7 @@ func (s *ReplicaStore) isIntact(partition *api.Descriptor) bool {
 // saveIntactRange must precede a snapshot or a removal that replaces the descriptor with
 // successor. It reports whether it has written to the engine.
 func (r *replica) saveIntactRange(successor *api.Descriptor) (isSaved bool) {
-	if r.state == nil || r.log.isMarked || successor.RangeGeneration <= r.descriptor.RangeGeneration {
+	if r.state == nil || r.log.HasLostData || successor.RangeGeneration <= r.descriptor.RangeGeneration {
 		return false
 	}
 	storage.SaveIntactRange(r.worker.replicaStore.Engine, r.descriptor)

@@ -89,7 +89,7 @@ func (l *leader) announceLaggingVoters(nodeIDs []uint64) {
 // hasCaughtUp reports whether a follower keeps up with the log.
 func (l *leader) hasCaughtUp(nodeID uint64) bool {
 	f := l.getFollower(nodeID)
-	return !l.isFarBehind(nodeID) && f.quietTickCount <= 1 || f.matchIndex == l.replica.log.getLastIndex()
+	return !l.isFarBehind(nodeID) && f.quietTickCount <= 1 || f.matchIndex == l.replica.log.GetLastIndex()
 }
 
 // canPromoteEarly reports whether a learner may vote before it has caught up. The two

@@ -105,7 +105,7 @@ func newLeader(r *replica) *leader {
 
 // takeOver starts serving, after the term's first entry has consumed any handoff.
 func (l *leader) takeOver(handoff [][]byte) {
-	l.takeoverTime, l.isFailover = l.worker.loop.Now(), handoff == nil && l.replica.election.failoverTerm == l.replica.log.term
+	l.takeoverTime, l.isFailover = l.worker.loop.Now(), handoff == nil && l.replica.election.failoverTerm == l.replica.log.Term
 	if l.recordTakeover(handoff != nil); handoff == nil {
 		l.replica.closeStandby()
 	}

@@ -43,7 +43,7 @@ func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
 }
 
 func (l *leader) getLogBounds() logBounds {
-	return logBounds{commitIndex: l.replica.log.commit, lastIndex: l.replica.log.getLastIndex(), replicatedIndex: l.replica.replicatedIndex, now: l.worker.loop.Now()}
+	return logBounds{commitIndex: l.replica.log.Commit, lastIndex: l.replica.log.GetLastIndex(), replicatedIndex: l.replica.log.ReplicatedIndex, now: l.worker.loop.Now()}
 }
 
 func (l *leader) getSendWindow(nodeID uint64) *sendWindow {
@@ -70,7 +70,7 @@ func (l *leader) getSendPolicy(nodeID uint64) sendPolicy {
 
 func (l *leader) isAwaited(nodeID uint64) bool {
 	isCurrent := func(id uint64) bool {
-		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || l.getFollower(id).isLive(l.replica.log.commit))
+		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || l.getFollower(id).isLive(l.replica.log.Commit))
 	}
 	return l.switcher.isTarget(nodeID) || l.replica.descriptor.HasVoter(nodeID) && !l.replica.descriptor.HasQuorum(isCurrent)
 }
@@ -82,8 +82,8 @@ func (l *leader) sendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
 		from, to, term                   uint64
 		index, previousTerm, commitIndex uint64
 	}{
-		kind: pb.MsgApp, from: l.worker.nodeID, to: nodeID, term: l.replica.log.term,
-		index: previousIndex, previousTerm: l.replica.getRetainedTerm(previousIndex), commitIndex: l.replica.log.commit,
+		kind: pb.MsgApp, from: l.worker.nodeID, to: nodeID, term: l.replica.log.Term,
+		index: previousIndex, previousTerm: l.replica.log.GetRetainedTerm(previousIndex), commitIndex: l.replica.log.Commit,
 	}
 	message := &fields.message
 	message.Type, message.From, message.To, message.Term = &fields.kind, &fields.from, &fields.to, &fields.term
@@ -136,9 +136,9 @@ func (l *leader) sendAppends() {
 func (l *leader) endReplicationTurn() {
 	l.recordHeldIndexes()
 	l.sendAppends()
-	replicatedIndex := l.replica.log.getLastIndex()
+	replicatedIndex := l.replica.log.GetLastIndex()
 	l.visitFollowers(func(f *follower) { replicatedIndex = min(replicatedIndex, f.matchIndex) })
-	l.replica.replicatedIndex = replicatedIndex
+	l.replica.log.ReplicatedIndex = replicatedIndex
 	if l.manager != nil && l.split == nil && !l.switcher.isActive() && !l.isChangingMembership {
 		l.announcesCommit = false
 	}
@@ -201,12 +201,12 @@ func (l *leader) redirectCalls() {
 	}
 }
 
-func (l *leader) getRetainedBase() uint64 { return l.replica.getRetainedBase() }
+func (l *leader) getRetainedBase() uint64 { return l.replica.log.GetRetainedBase() }
 
-func (l *leader) getRetainedTerm(index uint64) uint64 { return l.replica.getRetainedTerm(index) }
+func (l *leader) getRetainedTerm(index uint64) uint64 { return l.replica.log.GetRetainedTerm(index) }
 
 func (l *leader) markDirty() { l.replica.markDirty() }
 
 func (l *leader) readEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
-	return l.replica.readEntries(firstIndex, maxBytes)
+	return l.replica.log.ReadEntries(firstIndex, maxBytes)
 }

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -37,7 +38,7 @@ func TestRemovalByEarlierLeaderReturnsCredit(t *testing.T) {
 	deliver(pb.MsgTimeoutNow, 2, 2)
 	deliver(pb.MsgVoteResp, 2, 3)
 	window := r.leader.getSendWindow(3)
-	requireCount(t, "liveBytes before the removal", window.liveBytes, entryOverheadBytes)
+	requireCount(t, "liveBytes before the removal", window.liveBytes, raftlog.EntryOverheadBytes)
 
 	response := &pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(3)), Index: new(uint64(3))}
 	r.handleRaftMessage(2, &peerpb.RaftMessage{Message: api.MustMarshal(response)})

@@ -40,7 +40,7 @@ func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
 		return false
 	}
 	f := l.getFollower(nodeID)
-	if f.nextIndex > l.replica.getRetainedBase() {
+	if f.nextIndex > l.replica.log.GetRetainedBase() {
 		return false
 	}
 	f.isAwaitingSnapshot = true
@@ -52,7 +52,7 @@ func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
 func (l *leader) startOutgoingSnapshot(nodeID uint64) {
 	w, r, window := l.worker, l.replica, l.getSendWindow(nodeID)
 	w.store.Flush()
-	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(w.nodeID), To: new(nodeID), Term: new(l.replica.log.term)}
+	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(w.nodeID), To: new(nodeID), Term: new(l.replica.log.Term)}
 	message.Snapshot, _ = raftStorage{r}.Snapshot()
 	r.outgoing.StartTransfer(raftsnapshot.Offer{
 		ToNodeID: nodeID, ToIncarnation: w.view[nodeID].Incarnation, Index: r.getAppliedIndex(), Partition: r.descriptor,

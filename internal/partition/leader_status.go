@@ -14,7 +14,7 @@ const initialTerm = 1
 // recordTakeover must be called while the term's first entry is the last applied one.
 func (l *leader) recordTakeover(hasHandoff bool) {
 	switch {
-	case l.replica.log.getTerm(l.replica.getAppliedIndex()-1) == initialTerm:
+	case l.replica.log.GetTerm(l.replica.getAppliedIndex()-1) == initialTerm:
 		l.takeoverKind = api.TakeoverKind_TAKEOVER_KIND_FIRST
 	case hasHandoff:
 		l.takeoverKind = api.TakeoverKind_TAKEOVER_KIND_PLANNED

@@ -7,6 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -14,12 +15,12 @@ import (
 
 func (l *leader) getView() liveness.View         { return l.worker.view }
 func (l *leader) getDescriptor() *api.Descriptor { return l.replica.descriptor }
-func (l *leader) getLog() *raftLog               { return l.replica.log }
+func (l *leader) getLog() *raftlog.Log           { return l.replica.log }
 func (l *leader) getManager() *txn.Manager       { return l.manager }
 func (l *leader) hasMembershipChange() bool      { return l.isChangingMembership }
 
 func (l *leader) getLastProposedIndex() uint64 {
-	return l.replica.log.getLastIndex() + uint64(len(l.unsubmitted))
+	return l.replica.log.GetLastIndex() + uint64(len(l.unsubmitted))
 }
 
 func (l *leader) countLeaders() map[uint64]int {
@@ -36,7 +37,7 @@ func (l *leader) countLeaders() map[uint64]int {
 
 func (l *leader) isFarBehind(nodeID uint64) bool {
 	match := l.getFollower(nodeID).matchIndex
-	return match < max(l.replica.log.baseIndex, 1) || l.replica.log.getBytesAfter(match) > maxFollowerLagBytes
+	return match < max(l.replica.log.GetBaseIndex(), 1) || l.replica.log.GetBytesAfter(match) > maxFollowerLagBytes
 }
 
 // chunkBuffer holds the command of a loop's latest handoff chunk. One of the spare buffers would
@@ -68,7 +69,7 @@ func (l *leader) setCommitAnnouncements(isEnabled bool) {
 }
 
 func (l *leader) sendTakeOver(targetID uint64) {
-	request := &peerpb.TakeOver{Term: l.replica.log.term, SealIndex: l.replica.log.getLastIndex()}
+	request := &peerpb.TakeOver{Term: l.replica.log.Term, SealIndex: l.replica.log.GetLastIndex()}
 	l.replica.send(targetID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_TakeOver{TakeOver: request}})
 }
 
@@ -80,7 +81,7 @@ func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 	}
 }
 
-func (l *leader) forceElection() { l.campaignFromTerm(l.replica.log.term + 1) }
+func (l *leader) forceElection() { l.campaignFromTerm(l.replica.log.Term + 1) }
 
 // campaignFromTerm steps down and campaigns. Raft has no call for stepping down, so
 // the leader is shown a message from term, which must exceed its own.

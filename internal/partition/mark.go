@@ -41,31 +41,31 @@ type markState struct {
 	omitsHistory   bool
 }
 
-func (r *replica) isMarked() bool { return r.log.isMarked || r.mark.isClearing }
+func (r *replica) isMarked() bool { return r.log.HasLostData || r.mark.isClearing }
 
 // setMark sets a mark that no confirmation of a copy clears, or clears any mark.
 func (r *replica) setMark(isMarked bool) {
-	r.log.isMarked, r.log.isUnconfirmedCopy = isMarked, false
+	r.log.HasLostData, r.log.IsUnconfirmedCopy = isMarked, false
 	r.worker.replicaStore.intactRanges.setReplica(r.id, !isMarked)
 }
 
 func (r *replica) writeMark(isMarked bool) {
 	r.setMark(isMarked)
-	r.writeRecord(r.log.makeRecord(r.id, nil))
+	r.writeRecord(nil)
 }
 
 // clearMarkIfCurrent compares the applied position with the floor, and not the log's end,
 // so that every child of an earlier run has inherited the mark by then. It also clears hasDroppedTail.
 func (r *replica) clearMarkIfCurrent() {
-	if !r.log.isMarked && !r.log.hasDroppedTail || r.state == nil || r.mark.childCount > 0 {
+	if !r.log.HasLostData && !r.log.HasDroppedTail || r.state == nil || r.mark.childCount > 0 {
 		return
 	}
 	if r.isBelowFloor(&api.LogPosition{Term: r.state.State.AppliedTerm, Index: r.getAppliedIndex()}) {
 		return
 	}
-	r.mark.isClearing, r.log.hasDroppedTail = r.log.isMarked, false
+	r.mark.isClearing, r.log.HasDroppedTail = r.log.HasLostData, false
 	r.writeMark(false)
-	r.callAfterSync(func() { r.mark.isClearing = false })
+	r.log.CallAfterSync(func() { r.mark.isClearing = false })
 }
 
 // retainMarkForChild keeps the mark until the child's worker calls the result.
@@ -85,7 +85,7 @@ func (s *ReplicaStore) markUnloggedChildren(isLogged map[uint64]bool) {
 	var previous *replica
 	s.claims.byStart.Ascend(func(partition *api.Descriptor) bool {
 		r := s.getWorker(partition.Id).replicasByID[partition.Id]
-		if !isLogged[r.id] && previous != nil && previous.log.isMarked && slices.Equal(previous.descriptor.End, partition.Start) {
+		if !isLogged[r.id] && previous != nil && previous.log.HasLostData && slices.Equal(previous.descriptor.End, partition.Start) {
 			r.writeMark(true)
 		}
 		previous = r

@@ -102,7 +102,7 @@ func (l *leader) promoteIfReady(learnerID uint64) (isProposed bool) {
 func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint64, c *call) {
 	next := proto.CloneOf(l.replica.descriptor)
 	next.Generation++
-	next.Leaving, next.ChangeGeneration, next.ChangeTerm = leaving, next.Generation, l.replica.log.term
+	next.Leaving, next.ChangeGeneration, next.ChangeTerm = leaving, next.Generation, l.replica.log.Term
 	if kind != pb.ConfChangeUpdateNode {
 		isChanged := func(id uint64) bool { return id == nodeID }
 		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, isChanged), slices.DeleteFunc(next.Learners, isChanged)
@@ -154,7 +154,7 @@ func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 	r.raft.ApplyConfChange(change)
 	// Without the commit index in the log, a restart would wait for a voter that this
 	// change has excluded.
-	r.writeRecord(r.log.makeRecord(r.id, nil))
+	r.writeRecord(nil)
 	r.setDescriptor(r.state.State.Partition)
 	if r.leader == nil {
 		return

@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -94,7 +95,7 @@ func (r *replica) prefetchEntries(entries []*pb.Entry) {
 }
 
 func visitLoggedWrites(entry *pb.Entry, hasPin bool, visit func(key []byte, readsRow bool)) {
-	if entry.GetType() == pb.EntryNormal {
+	if !raftlog.IsConfiguration(entry) {
 		for kind, key := range logpb.ListLoggedWrites(entry.Data) {
 			visit(key, hasPin || kind == api.MutationKind_MUTATION_KIND_ADD)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -17,7 +18,7 @@ func (r *replica) isPaused() bool {
 }
 
 func (r *replica) step(message *pb.Message) {
-	if r.leader != nil && message.GetFrom() == r.leader.excludedID && message.GetType() == pb.MsgAppResp && message.GetTerm() == r.log.term {
+	if r.leader != nil && message.GetFrom() == r.leader.excludedID && message.GetType() == pb.MsgAppResp && message.GetTerm() == r.log.Term {
 		return
 	}
 	// Recovery does not ask a voter whose demotion has committed, so no election may
@@ -46,11 +47,11 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMess
 		}
 	case pb.MsgPreVoteResp:
 		// Raft counts a voter's first answer, and this one may be to an earlier campaign.
-		if message.GetReject() && message.GetTerm() <= r.log.term {
+		if message.GetReject() && message.GetTerm() <= r.log.Term {
 			return
 		}
 	case pb.MsgApp, pb.MsgHeartbeat:
-		message.Entries = decodeEntries(message.GetIndex()+1, envelope.Entries)
+		message.Entries = raftlog.DecodeEntries(message.GetIndex()+1, envelope.Entries)
 		if r.shouldIgnoreLeader(message) {
 			return
 		}
@@ -59,17 +60,17 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMess
 		}
 		// A heartbeat's commit index rests on an acknowledgement, which may have come from a
 		// clone. Only an entry of the leader's term proves that this log is the same.
-		if message.GetType() == pb.MsgHeartbeat && r.log.getTerm(message.GetCommit()) != message.GetTerm() {
+		if message.GetType() == pb.MsgHeartbeat && r.log.GetTerm(message.GetCommit()) != message.GetTerm() {
 			message.Commit = nil
 		}
-		r.replicatedIndex = envelope.ProgressIndex
+		r.log.ReplicatedIndex = envelope.ProgressIndex
 		r.mergeProgress(envelope.Progress)
 		r.updateReceiveLag()
-		if message.GetTerm() >= r.log.term {
+		if message.GetTerm() >= r.log.Term {
 			r.setLaggingVoters(envelope.LaggingVoters)
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		if r.leader != nil && message.GetTerm() == r.log.term && !r.leader.observeResponse(fromNodeID, message, envelope) {
+		if r.leader != nil && message.GetTerm() == r.log.Term && !r.leader.observeResponse(fromNodeID, message, envelope) {
 			return
 		}
 	}
@@ -107,14 +108,14 @@ func (r *replica) processOutput(mayDefer bool) {
 		r.campaignIfAsked()
 	}
 	r.clearMarkIfCurrent()
-	r.compactLog()
+	r.log.ReleaseEntries()
 }
 
 func (r *replica) handleReady(ready raft.Ready) {
 	isNewTerm := false
 	if state := ready.HardState; state != nil {
-		isNewTerm = state.GetTerm() != r.log.term
-		r.log.term, r.log.vote, r.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+		isNewTerm = state.GetTerm() != r.log.Term
+		r.log.Term, r.log.Vote, r.log.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	if ready.SoftState != nil {
 		r.role, r.leaderID = ready.RaftState, ready.Lead
@@ -163,7 +164,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	if r.leaderID != 0 && r.leader == nil {
 		r.recovery.needsHistoryPoint = false
 	}
-	r.worker.directory.SetLeader(r.id, r.leaderID, r.log.term)
+	r.worker.directory.SetLeader(r.id, r.leaderID, r.log.Term)
 	r.updateCounted()
 	r.restartElectionTimer(isNewTerm)
 	r.dispatchParked()
@@ -177,11 +178,11 @@ func (r *replica) appendEntries(message *pb.Message, mustSync bool) {
 		return
 	}
 	if mustSync {
-		r.log.append(message.Entries)
-		r.writeRecord(r.log.makeRecord(r.id, message.Entries))
+		r.log.AppendEntries(message.Entries)
+		r.writeRecord(message.Entries)
 	}
 	if len(message.Responses) > 0 {
-		r.callAfterSync(func() { r.deliverResponses(message.Responses) })
+		r.log.CallAfterSync(func() { r.deliverResponses(message.Responses) })
 	}
 }
 
@@ -207,10 +208,10 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 		envelope.History = r.describeHistory()
 	}
 	if message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat {
-		envelope.ProgressIndex, envelope.Entries, message.Entries = r.replicatedIndex, encodeEntries(message.Entries), nil
-		envelope.LaggingVoters, envelope.Progress = r.lagging.nodeIDs, r.log.progress
+		envelope.ProgressIndex, envelope.Entries, message.Entries = r.log.ReplicatedIndex, raftlog.EncodeEntries(message.Entries), nil
+		envelope.LaggingVoters, envelope.Progress = r.lagging.nodeIDs, r.log.Progress
 		if r.leader != nil {
-			r.leader.getFollower(message.GetTo()).announcedIndex = r.replicatedIndex
+			r.leader.getFollower(message.GetTo()).announcedIndex = r.log.ReplicatedIndex
 		}
 	}
 	if message.GetType() == pb.MsgHeartbeatResp {
@@ -223,7 +224,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 // decodeEntry returns entry for the storage, and its configuration change, if any.
 func decodeEntry(entry *pb.Entry) (decoded storage.Entry, change *pb.ConfChangeV2) {
 	decoded = storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
-	if entry.GetType() == pb.EntryConfChangeV2 {
+	if raftlog.IsConfiguration(entry) {
 		change = api.MustUnmarshal(entry.Data, &pb.ConfChangeV2{})
 		decoded.Partition = api.MustUnmarshal(change.Context, &api.Descriptor{})
 	} else {
@@ -245,7 +246,7 @@ func (r *replica) applyEntries(message *pb.Message) {
 
 func (r *replica) applyEntry(entry *pb.Entry) {
 	// The entries of a leader's own term are an empty one and then its proposals.
-	isOwn := r.leader != nil && entry.GetTerm() == r.log.term
+	isOwn := r.leader != nil && entry.GetTerm() == r.log.Term
 	isFirst := entry.GetTerm() > r.state.State.AppliedTerm
 	var own proposal
 	if isOwn && !isFirst {
@@ -253,7 +254,7 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 	}
 	decoded := storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Command: own.command}
 	var change *pb.ConfChangeV2
-	if own.command == nil && entry.GetType() == pb.EntryNormal {
+	if own.command == nil && !raftlog.IsConfiguration(entry) {
 		decoded.Command = r.worker.commitDecoder.Decode(entry.Data)
 	} else if own.command == nil {
 		decoded, change = decodeEntry(entry)

@@ -13,12 +13,12 @@ type receiveLag struct {
 }
 
 func (r *replica) getLeaderAppliedIndex() uint64 {
-	return r.log.progress.findEntry(r.leaderID).GetHeldIndex()
+	return r.log.Progress.FindEntry(r.leaderID).GetHeldIndex()
 }
 
 // updateReceiveLag sets the next target once the log has reached the previous one.
 func (r *replica) updateReceiveLag() {
-	lag, lastIndex, now := &r.receiveLag, r.log.getLastIndex(), r.worker.loop.Now()
+	lag, lastIndex, now := &r.receiveLag, r.log.GetLastIndex(), r.worker.loop.Now()
 	if leaderIndex := r.getLeaderAppliedIndex(); lastIndex >= leaderIndex {
 		*lag = receiveLag{}
 	} else if lastIndex >= lag.targetIndex {
@@ -29,6 +29,6 @@ func (r *replica) updateReceiveLag() {
 // isReceivingLate reports whether the log trails the leader's by more than lagGracePeriod.
 func (r *replica) isReceivingLate() bool {
 	lag := r.receiveLag
-	return lag.targetIndex != 0 && r.hasHealthyLeader() && r.log.getLastIndex() < r.getLeaderAppliedIndex() &&
+	return lag.targetIndex != 0 && r.hasHealthyLeader() && r.log.GetLastIndex() < r.getLeaderAppliedIndex() &&
 		(lag.wasLate || r.worker.loop.Now()-lag.targetTime > lagGracePeriod)
 }

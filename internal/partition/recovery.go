@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -66,8 +67,8 @@ func (r *replica) startRecovery() {
 }
 
 func (r *replica) listPendingDescriptors() (pending []*api.Descriptor) {
-	for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
-		if entry.GetType() == pb.EntryConfChangeV2 {
+	for _, entry := range r.log.ListAfter(r.getAppliedIndex()) {
+		if raftlog.IsConfiguration(entry) {
 			decoded, _ := decodeEntry(entry)
 			pending = append(pending, decoded.Partition)
 		}
@@ -78,10 +79,10 @@ func (r *replica) listPendingDescriptors() (pending []*api.Descriptor) {
 // describeLog returns what the replica tells a recovery.
 func (r *replica) describeLog() *api.RecoveryReply {
 	return &api.RecoveryReply{
-		SenderNonce: r.recovery.nonce, Term: r.log.term, Last: r.log.getLastPosition(), CommitIndex: min(r.log.commit, r.log.getLastIndex()),
+		SenderNonce: r.recovery.nonce, Term: r.log.Term, Last: r.log.GetLastPosition(), CommitIndex: min(r.log.Commit, r.log.GetLastIndex()),
 		Partition: r.descriptor, Pending: r.listPendingDescriptors(), Marked: new(r.isMarked()), IsVoter: r.isVoter(),
 		LaggingVoters: r.lagging.nodeIDs, IsRecovering: r.raft == nil,
-		IsUnconfirmedCopy: r.log.isUnconfirmedCopy, HasDroppedTail: r.log.hasDroppedTail,
+		IsUnconfirmedCopy: r.log.IsUnconfirmedCopy, HasDroppedTail: r.log.HasDroppedTail,
 	}
 }
 
@@ -115,7 +116,7 @@ func (r *replica) listUnansweredVoters() []uint64 {
 // accounts for all its known recoveries. A build without recovery counts has only one round.
 func (r *replica) isCurrentReply(nodeID uint64, reply *api.RecoveryReply) bool {
 	return reply.RecoveryCount == nil || r.recovery.syncedCount == 0 ||
-		*reply.RecoveryCount == r.recovery.syncedCount && reply.CheckedRecoveryCount >= r.log.progress.findEntry(nodeID).GetRecoveryCount()
+		*reply.RecoveryCount == r.recovery.syncedCount && reply.CheckedRecoveryCount >= r.log.Progress.FindEntry(nodeID).GetRecoveryCount()
 }
 
 func (r *replica) describeRecovery() string {
@@ -179,7 +180,7 @@ func (r *replica) describeCatchUp() string {
 		return "its copy does not fit above the reserve of the disk: add space"
 	}
 	holderIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(r.recovery.replies)), func(id uint64) bool {
-		return !r.log.getLastPosition().IsOlderThan(r.recovery.replies[id].Last)
+		return !r.log.GetLastPosition().IsOlderThan(r.recovery.replies[id].Last)
 	})
 	if remedy := r.describeRemedy(holderIDs); remedy != "" && !r.hasHealthyLeader() {
 		return fmt.Sprintf("catching up with the log of nodes %v%s", holderIDs, remedy)
@@ -245,7 +246,7 @@ func (r *replica) dropRefutedReplies() (hasDropped bool) {
 		return false
 	}
 	for id, reply := range r.recovery.replies {
-		if reply.IsRecovering && !reply.GetMarked() && lacksProgress(reply.Last.GetIndex(), &reply.CheckedRecoveryCount, r.log.progress.findEntry(id)) {
+		if reply.IsRecovering && !reply.GetMarked() && raftlog.LacksProgress(reply.Last.GetIndex(), &reply.CheckedRecoveryCount, r.log.Progress.FindEntry(id)) {
 			delete(r.recovery.replies, id)
 			r.recovery.hasDroppedReplies = true
 		}
@@ -256,9 +257,9 @@ func (r *replica) dropRefutedReplies() (hasDropped bool) {
 func (r *replica) sendRecoveryProbe(nodeID uint64) {
 	r.recovery.probeTime = r.worker.loop.Now()
 	probe := &peerpb.RecoveryProbe{
-		Nonce: r.recovery.nonce, Last: r.log.getLastPosition(), AppliedIndex: r.getAppliedIndex(),
+		Nonce: r.recovery.nonce, Last: r.log.GetLastPosition(), AppliedIndex: r.getAppliedIndex(),
 		Marked: r.isMarked(), MarkedVoters: r.recovery.lostVoters,
-		RecoveryCount: r.recovery.syncedCount, ExpectedProgress: r.log.progress.findEntry(nodeID), LoggedRecoveryCount: &r.log.recoveryCount,
+		RecoveryCount: r.recovery.syncedCount, ExpectedProgress: r.log.Progress.FindEntry(nodeID), LoggedRecoveryCount: &r.log.RecoveryCount,
 		History: r.describeHistory(),
 	}
 	if probe.MarkedVoters != nil {
@@ -272,7 +273,7 @@ func (r *replica) sendRecoveryProbe(nodeID uint64) {
 // believes that this replica has acknowledged. A removed replica on this node may
 // have done so instead; the probe then makes the leader start a new term.
 func (r *replica) checkAcknowledgedIndex(leaderID, index uint64) bool {
-	if index <= r.log.getLastIndex() {
+	if index <= r.log.GetLastIndex() {
 		return true
 	}
 	r.sendRecoveryProbe(leaderID)
@@ -310,13 +311,13 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryP
 		return
 	}
 	if r.raiseProgress(fromNodeID, 0, probe.RecoveryCount); probe.RecoveryCount != 0 && r.mark.saveTickCount > 0 {
-		r.writeRecord(r.log.makeRecord(r.id, nil))
+		r.writeRecord(nil)
 	}
 	reply := r.describeLog()
-	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.log.progress.findEntry(fromNodeID).GetHeldIndex()
-	reply.Progress, reply.RecoveryCount = r.log.progress, &probe.RecoveryCount
-	reply.CheckedRecoveryCount = max(probe.ExpectedProgress.GetRecoveryCount(), r.log.recoveryCount)
-	r.callAfterSync(func() { r.worker.sendRecoveryReply(r.id, fromNodeID, probe.RelayNodeId, reply) })
+	reply.Nonce, reply.Partition, reply.HeldIndex = probe.Nonce, r.getNewestDescriptor(), r.log.Progress.FindEntry(fromNodeID).GetHeldIndex()
+	reply.Progress, reply.RecoveryCount = r.log.Progress, &probe.RecoveryCount
+	reply.CheckedRecoveryCount = max(probe.ExpectedProgress.GetRecoveryCount(), r.log.RecoveryCount)
+	r.log.CallAfterSync(func() { r.worker.sendRecoveryReply(r.id, fromNodeID, probe.RelayNodeId, reply) })
 }
 
 // lowerFloor follows a voter that has restarted since it answered. It may no longer have
@@ -328,8 +329,8 @@ func (r *replica) lowerFloor(nodeID uint64, probe *peerpb.RecoveryProbe) {
 		return
 	}
 	hasLostData := probe.Marked || probe.Last.GetIndex() < max(reply.CommitIndex, 1) ||
-		lacksProgress(probe.Last.GetIndex(), probe.LoggedRecoveryCount, r.log.progress.findEntry(nodeID))
-	mayLackFloor := r.log.isMarked && !reply.GetMarked() || r.log.hasDroppedTail
+		raftlog.LacksProgress(probe.Last.GetIndex(), probe.LoggedRecoveryCount, r.log.Progress.FindEntry(nodeID))
+	mayLackFloor := r.log.HasLostData && !reply.GetMarked() || r.log.HasDroppedTail
 	if !hasLostData || !mayLackFloor {
 		reply.Last = probe.Last
 		r.scheduleElection()
@@ -375,7 +376,7 @@ func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryRepl
 
 func (r *replica) finishRecovery() {
 	var highestTerm uint64
-	r.recovery.lastIndex = r.log.getLastIndex()
+	r.recovery.lastIndex = r.log.GetLastIndex()
 	for _, reply := range r.recovery.replies {
 		highestTerm = max(highestTerm, reply.Term)
 		r.recovery.lastIndex = max(r.recovery.lastIndex, reply.Last.GetIndex())
@@ -385,9 +386,9 @@ func (r *replica) finishRecovery() {
 	// quorum: had it received its promotion, its reply would list it as a voter.
 	maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return !r.recovery.newest.HasVoter(id) })
 	// A vote for itself blocks any other vote in that term.
-	if highestTerm > r.log.term || highestTerm == r.log.term && r.log.vote == 0 {
-		r.log.term, r.log.vote = highestTerm, r.worker.nodeID
-		r.writeRecord(r.log.makeRecord(r.id, nil))
+	if highestTerm > r.log.Term || highestTerm == r.log.Term && r.log.Vote == 0 {
+		r.log.Term, r.log.Vote = highestTerm, r.worker.nodeID
+		r.writeRecord(nil)
 	}
 	r.worker.metrics.Increment(metrics.Recoveries)
 	r.startRaft()
@@ -398,8 +399,8 @@ func (r *replica) finishRecovery() {
 // that its promotion does not wait for the leader's next tick. Only a leader reads it.
 func (r *replica) announceRecovery() {
 	for _, id := range r.recovery.newest.Voters {
-		if r.recovery.replies[id].GetTerm() == r.log.term && !r.recovery.newest.HasVoter(r.worker.nodeID) {
-			r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.worker.nodeID), To: new(id), Term: new(r.log.term)})
+		if r.recovery.replies[id].GetTerm() == r.log.Term && !r.recovery.newest.HasVoter(r.worker.nodeID) {
+			r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.worker.nodeID), To: new(id), Term: new(r.log.Term)})
 		}
 	}
 }
@@ -424,12 +425,12 @@ func (l *leader) checkRestartedFollower(nodeID uint64, probe *peerpb.RecoveryPro
 	l.worker.activateReplica(l.replica)
 	// Raft does not see the acknowledgements of a voter whose demotion is pending.
 	match := max(l.getProgress(nodeID).Match, f.matchIndex)
-	l.replica.raiseProgress(nodeID, min(match, l.replica.log.commit), 0)
-	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.replica.log.term && probe.Last.GetIndex() >= match {
+	l.replica.raiseProgress(nodeID, min(match, l.replica.log.Commit), 0)
+	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.replica.log.Term && probe.Last.GetIndex() >= match {
 		return true
 	}
 	l.worker.metrics.Increment(metrics.DiskRollbacksDetected)
 	l.excludeFollower(nodeID)
-	l.startTermAfter(l.replica.log.term + 1)
+	l.startTermAfter(l.replica.log.Term + 1)
 	return false
 }

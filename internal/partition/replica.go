@@ -14,8 +14,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
-	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -30,10 +30,8 @@ type replica struct {
 	// descriptor is that of state or, without state, the newest one known.
 	descriptor *api.Descriptor
 	// state is nil until the first snapshot is installed.
-	state    *storage.Partition
-	log      *raftLog
-	retained retainedLog
-	reader   pageReader
+	state *storage.Partition
+	log   *raftlog.Log
 	// raft is nil until recovery has ended.
 	raft     *raft.RawNode
 	recovery recovery
@@ -64,16 +62,10 @@ type replica struct {
 
 	// calls holds the unanswered requests, whether parked or executing.
 	calls indexset.Set[*call]
-	// syncCount is the worker's syncedCount at which the last record is durable.
-	syncCount uint64
-	// replicatedIndex is an index that all replicas have.
-	replicatedIndex uint64
 	// reportedIndex is the applied index in the replica's last Raft message.
 	reportedIndex uint64
-	// logBytes is the replica's share of worker.logBytes.
-	logBytes    int
-	commitCount uint64
-	commitRate  metrics.RateMeter
+	commitCount   uint64
+	commitRate    metrics.RateMeter
 
 	isDirty, isActive, isRemoved bool
 	// isOutputDeferred holds back Raft's output until the next turn.
@@ -82,14 +74,14 @@ type replica struct {
 	prefetchCount int
 }
 
-func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftLog) *replica {
+func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftlog.Log) *replica {
 	r := &replica{worker: w, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
 	r.incoming, r.outgoing = w.snapshots.NewReceiver(r.id, r), w.snapshots.NewSender(r.id)
 	r.inheritVote()
 	r.initializeRecoveryCount()
-	r.initializeRetainedLog()
+	w.logs.OpenLog(r.id, log, raftlog.Consumer{GetAppliedIndex: r.getAppliedIndex, IsLeader: func() bool { return r.leader != nil }, HandleRead: r.markDirty})
 	r.recovery.nonce = w.runtime.GetRandom()
-	w.replicaStore.intactRanges.setReplica(r.id, !log.isMarked)
+	w.replicaStore.intactRanges.setReplica(r.id, !log.HasLostData)
 	w.replicasByID[r.id] = r
 	w.replicas.Add(r)
 	return r
@@ -102,19 +94,19 @@ func (w *worker) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *re
 		empty.close()
 		w.emptyLogs[descriptor.Id] = empty.log
 	}
-	state, log := w.store.Load(descriptor.Id, w.loop.Now()), &raftLog{isMarked: isMarked}
-	log.alignWith(state.State)
+	state, log := w.store.Load(descriptor.Id, w.loop.Now()), &raftlog.Log{HasLostData: isMarked}
+	log.AlignWith(state.State)
 	return w.addReplica(descriptor, state, log)
 }
 
 // loadReplica restores a replica at startup, and returns the IDs of the children
 // that replaying its committed entries created.
-func (w *worker) loadReplica(partitionID uint64, log *raftLog, pages []logstore.Page) (childIDs []uint64) {
+func (w *worker) loadReplica(partitionID uint64, log *raftlog.Log, pages []logstore.Page) (childIDs []uint64) {
 	state := w.store.Load(partitionID, w.loop.Now())
 	r := w.addReplica(state.State.Partition, state, log)
-	r.replicatedIndex = log.replayedReplicatedIndex
+	log.RestoreReplicatedIndex()
 	r.alignReplayedLog()
-	for _, entry := range log.listAfter(r.getAppliedIndex())[:log.commit-r.getAppliedIndex()] {
+	for _, entry := range log.ListAfter(r.getAppliedIndex())[:log.Commit-r.getAppliedIndex()] {
 		decoded, _ := decodeEntry(entry)
 		if child := state.Apply(decoded, w.loop.Now()).Child; child != nil {
 			childIDs = append(childIDs, child.Id)
@@ -122,8 +114,8 @@ func (w *worker) loadReplica(partitionID uint64, log *raftLog, pages []logstore.
 	}
 	r.descriptor = state.State.Partition
 	r.eraseUnsendableEntries()
-	r.retained.addPages(pages)
-	r.compactLog()
+	log.RestorePages(pages)
+	r.log.ReleaseEntries()
 	w.replicaStore.updateClaims(r.descriptor)
 	w.loop.Post(r.startRecovery)
 	return childIDs
@@ -132,10 +124,10 @@ func (w *worker) loadReplica(partitionID uint64, log *raftLog, pages []logstore.
 // alignReplayedLog makes the log continue from the state, and marks the replica if committed
 // entries are in neither.
 func (r *replica) alignReplayedLog() {
-	loggedCommit := r.log.commit
-	isDropped := r.log.alignWith(r.state.State)
-	if loggedCommit > r.log.getLastIndex() {
-		r.worker.replicaStore.logLostEntries(r.id, r.log.getLastIndex(), loggedCommit)
+	loggedCommit := r.log.Commit
+	isDropped := r.log.AlignWith(r.state.State)
+	if loggedCommit > r.log.GetLastIndex() {
+		r.worker.replicaStore.logLostEntries(r.id, r.log.GetLastIndex(), loggedCommit)
 		r.writeMark(true)
 	}
 	if isDropped {
@@ -192,7 +184,7 @@ func (r *replica) getNewestDescriptor() *api.Descriptor {
 
 // getRoute names a leader only if this node believes that it can serve.
 func (r *replica) getRoute() *api.Route {
-	route := &api.Route{Partition: r.getNewestDescriptor(), Term: r.log.term}
+	route := &api.Route{Partition: r.getNewestDescriptor(), Term: r.log.Term}
 	isSelf := r.leaderID == r.worker.nodeID
 	if r.hasHealthyLeader() && (!isSelf || r.canReachQuorum()) {
 		route.LeaderId = r.leaderID
@@ -225,7 +217,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State = api.ReplicaState_REPLICA_STATE_FOLLOWER
 	case r.raft == nil:
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
-	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.getLastPosition()) || r.isCatchingUp() || r.isReceivingLate():
+	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.GetLastPosition()) || r.isCatchingUp() || r.isReceivingLate():
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeBlockingAncestor(), r.describeCatchUp())
 	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
@@ -257,25 +249,16 @@ func (r *replica) send(nodeID uint64, class env.Class, message *peerpb.PeerMessa
 	r.worker.sendToPeer(nodeID, class, message)
 }
 
-func (r *replica) writeRecord(record *logpb.LogRecord) {
-	record.ReplicatedIndex, r.mark.saveTickCount = r.replicatedIndex, 0
-	r.syncCount = r.worker.writeRecord(record)
+// writeRecord logs the hard state and entries.
+func (r *replica) writeRecord(entries []*raftlog.Entry) {
+	r.mark.saveTickCount = 0
+	r.log.WriteRecord(entries)
 }
 
 // writeReset makes replay ignore all entries that were logged so far.
 func (r *replica) writeReset() {
-	record := r.log.makeRecord(r.id, nil)
-	record.ResetLog = true
-	r.writeRecord(record)
-}
-
-// callAfterSync runs callback once the replica's records are durable.
-func (r *replica) callAfterSync(callback func()) {
-	if r.syncCount <= r.worker.writer.syncedCount {
-		callback()
-	} else {
-		r.worker.callAfterSync(callback)
-	}
+	r.mark.saveTickCount = 0
+	r.log.WriteReset()
 }
 
 // tick runs retries and timeouts, and reports whether more are pending.
@@ -374,7 +357,7 @@ func (r *replica) close() {
 	w := r.worker
 	r.isRemoved, r.leaderID = true, 0
 	w.replicaStore.intactRanges.setReplica(r.id, false)
-	w.directory.SetLeader(r.id, 0, r.log.term)
+	w.directory.SetLeader(r.id, 0, r.log.Term)
 	r.closeLeader()
 	r.incoming.CancelTransfer()
 	r.outgoing.Close()
@@ -382,8 +365,7 @@ func (r *replica) close() {
 	r.setLaggingVoters(nil)
 	r.updateCounted()
 	r.dispatchParked()
-	r.retained.clear()
-	w.logBytes -= r.logBytes
+	r.log.Close()
 	delete(w.replicasByID, r.id)
 	w.replicas.Remove(r)
 }

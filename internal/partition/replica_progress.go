@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 )
 
 // Each replica keeps the highest known api.ReplicaProgress of every member of its partition,
@@ -26,27 +27,15 @@ const (
 	recoveriesPerGeneration = 1 << 16
 )
 
-// progressTable has at most one entry per node. Its entries change in place, so a message
-// that refers to it must be encoded on the replica's loop.
-type progressTable []*api.ReplicaProgress
-
-// findEntry returns the entry of nodeID, or nil.
-func (t progressTable) findEntry(nodeID uint64) *api.ReplicaProgress {
-	if index := slices.IndexFunc(t, func(entry *api.ReplicaProgress) bool { return entry.NodeId == nodeID }); index >= 0 {
-		return t[index]
-	}
-	return nil
-}
-
 // raiseProgress raises the entry of nodeID to at least heldIndex and recoveryCount.
 func (r *replica) raiseProgress(nodeID, heldIndex, recoveryCount uint64) {
-	entry := r.log.progress.findEntry(nodeID)
+	entry := r.log.Progress.FindEntry(nodeID)
 	if heldIndex <= max(entry.GetHeldIndex(), initialIndex) && recoveryCount <= entry.GetRecoveryCount() {
 		return
 	}
 	if entry == nil {
 		entry = &api.ReplicaProgress{NodeId: nodeID}
-		r.log.progress = append(r.log.progress, entry)
+		r.log.Progress = append(r.log.Progress, entry)
 	}
 	isNewRecovery := recoveryCount > entry.RecoveryCount && nodeID != r.worker.nodeID
 	if entry.RecoveryCount = max(entry.RecoveryCount, recoveryCount); heldIndex > initialIndex {
@@ -62,7 +51,7 @@ func (r *replica) raiseProgress(nodeID, heldIndex, recoveryCount uint64) {
 }
 
 // mergeProgress adopts a peer's entries for the other nodes.
-func (r *replica) mergeProgress(entries progressTable) {
+func (r *replica) mergeProgress(entries raftlog.ProgressTable) {
 	for _, entry := range entries {
 		if entry.NodeId != r.worker.nodeID {
 			r.raiseProgress(entry.NodeId, entry.HeldIndex, entry.RecoveryCount)
@@ -73,7 +62,7 @@ func (r *replica) mergeProgress(entries progressTable) {
 // pruneProgress drops the entries of removed replicas.
 func (r *replica) pruneProgress() {
 	newest := r.getNewestDescriptor()
-	r.log.progress = slices.DeleteFunc(slices.Clone(r.log.progress), func(entry *api.ReplicaProgress) bool {
+	r.log.Progress = slices.DeleteFunc(slices.Clone(r.log.Progress), func(entry *api.ReplicaProgress) bool {
 		return !r.descriptor.HasReplica(entry.NodeId) && !newest.HasReplica(entry.NodeId)
 	})
 }
@@ -83,7 +72,7 @@ func (r *replica) tickProgress() (isBusy bool) {
 	if r.mark.saveTickCount > 1 {
 		r.mark.saveTickCount--
 	} else if r.mark.saveTickCount == 1 && !r.incoming.IsInstalling() {
-		r.writeRecord(r.log.makeRecord(r.id, nil))
+		r.writeRecord(nil)
 	}
 	return r.mark.saveTickCount > 0
 }
@@ -92,53 +81,43 @@ func (r *replica) tickProgress() (isBusy bool) {
 // entry before the leader has synced it.
 func (l *leader) recordHeldIndexes() {
 	l.replica.raiseProgress(l.worker.nodeID, l.replica.getAppliedIndex(), 0)
-	l.visitFollowers(func(f *follower) { l.replica.raiseProgress(f.nodeID, min(f.matchIndex, l.replica.log.commit), 0) })
+	l.visitFollowers(func(f *follower) { l.replica.raiseProgress(f.nodeID, min(f.matchIndex, l.replica.log.Commit), 0) })
 }
 
 // initializeRecoveryCount lets the sole voter of a resumption, whose log is new, continue above
 // every earlier count.
 func (r *replica) initializeRecoveryCount() {
 	if r.state != nil && r.isSoleVoterOf(r.descriptor) {
-		r.log.recoveryCount = max(r.log.recoveryCount, r.descriptor.GetResumptionCount()*api.GenerationsPerResumption*recoveriesPerGeneration)
+		r.log.RecoveryCount = max(r.log.RecoveryCount, r.descriptor.GetResumptionCount()*api.GenerationsPerResumption*recoveriesPerGeneration)
 	}
-}
-
-// lacksProgress reports whether a log with lastIndex and recoveryCount, which may be nil, has
-// less than its replica has once made durable.
-func lacksProgress(lastIndex uint64, recoveryCount *uint64, expected *api.ReplicaProgress) bool {
-	return lastIndex < expected.GetHeldIndex() || recoveryCount != nil && *recoveryCount < expected.GetRecoveryCount()
-}
-
-func (l *raftLog) isOlderThan(expected *api.ReplicaProgress) bool {
-	return lacksProgress(l.getLastIndex(), &l.recoveryCount, expected)
 }
 
 // markIfDiskIsOld compares a recovering replica with what peerID knows of it.
 func (r *replica) markIfDiskIsOld(peerID uint64, expected *api.ReplicaProgress) {
-	if r.log.isMarked && !r.log.isUnconfirmedCopy || !r.log.isOlderThan(expected) {
+	if r.log.HasLostData && !r.log.IsUnconfirmedCopy || !r.log.IsOlderThan(expected) {
 		return
 	}
 	r.worker.replicaStore.Logger.Warn("replica is older than a peer has seen it, and counts as an empty disk until it has caught up",
-		"partition_id", r.id, "peer", peerID, "last_index", r.log.getLastIndex(), "expected_index", expected.HeldIndex,
-		"recovery_count", r.log.recoveryCount, "expected_recovery_count", expected.RecoveryCount)
+		"partition_id", r.id, "peer", peerID, "last_index", r.log.GetLastIndex(), "expected_index", expected.HeldIndex,
+		"recovery_count", r.log.RecoveryCount, "expected_recovery_count", expected.RecoveryCount)
 	r.writeMark(true)
 }
 
 // getRecordedCount returns this replica's recovery count at the sender of reply.
 func (r *replica) getRecordedCount(reply *api.RecoveryReply) uint64 {
-	return progressTable(reply.Progress).findEntry(r.worker.nodeID).GetRecoveryCount()
+	return raftlog.ProgressTable(reply.Progress).FindEntry(r.worker.nodeID).GetRecoveryCount()
 }
 
 // writeRecoveryCount gives the recovery a count above all that the voters know, and
 // announces it once it is durable.
 func (r *replica) writeRecoveryCount() {
-	count := max(r.log.recoveryCount, r.recovery.newest.Generation*recoveriesPerGeneration) + 1
+	count := max(r.log.RecoveryCount, r.recovery.newest.Generation*recoveriesPerGeneration) + 1
 	for _, reply := range r.recovery.replies {
 		count = max(count, r.getRecordedCount(reply)+1)
 	}
-	r.log.recoveryCount, r.recovery.hasCount = count, true
-	r.writeRecord(r.log.makeRecord(r.id, nil))
-	r.callAfterSync(func() {
+	r.log.RecoveryCount, r.recovery.hasCount = count, true
+	r.writeRecord(nil)
+	r.log.CallAfterSync(func() {
 		if !r.isRemoved {
 			r.recovery.syncedCount = count
 			r.raiseProgress(r.worker.nodeID, 0, count)

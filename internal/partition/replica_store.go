@@ -18,6 +18,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -74,11 +75,14 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 	if s.logStore = logStore; err != nil {
 		return nil, err
 	}
+	for _, w := range s.workers {
+		w.logs = newLogStore(w)
+	}
 	s.intactRanges.unmarkedIDs, s.intactRanges.ancestors = make(map[uint64]bool), storage.LoadIntactRanges(s.Engine)
-	logs, isLogged := make(map[uint64]*raftLog), make(map[uint64]bool)
-	getLog := func(partitionID uint64) *raftLog {
+	logs, isLogged := make(map[uint64]*raftlog.Log), make(map[uint64]bool)
+	getLog := func(partitionID uint64) *raftlog.Log {
 		if logs[partitionID] == nil {
-			logs[partitionID] = &raftLog{}
+			logs[partitionID] = &raftlog.Log{}
 		}
 		return logs[partitionID]
 	}
@@ -95,7 +99,7 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 			if record.RecoveryCount == nil {
 				record.RecoveryCount = new(savedCounts[record.PartitionId])
 			}
-			getLog(record.PartitionId).replay(record)
+			getLog(record.PartitionId).ReplayRecord(record)
 			isLogged[record.PartitionId] = true
 		}
 		return nil
@@ -203,30 +207,4 @@ func (s *ReplicaStore) runOnWorkers(task func(index int, w *worker, finished fun
 	for index, w := range s.workers {
 		w.loop.Post(func() { task(index, w, finished) })
 	}
-}
-
-// checkpointIfDue truncates the node's log. Every replica first logs its hard
-// state and unapplied entries again, so an idle one pins no old segment, and saves
-// the applied ones that another replica lacks.
-func (s *ReplicaStore) checkpointIfDue() {
-	position := s.Log.GetPosition()
-	if position-s.checkpointPosition.Load() < s.Settings.CheckpointBytes || !s.isCheckpointing.CompareAndSwap(false, true) {
-		return
-	}
-	s.runOnWorkers(func(_ int, w *worker, finished func()) {
-		w.store.Flush()
-		for _, r := range w.replicas.Members() {
-			r.writeRecord(r.log.makeRecord(r.id, r.log.listAfter(r.getAppliedIndex())))
-		}
-		w.rewriteEmptyLogs()
-		w.callAfterSync(func() { w.saveLogs(finished) })
-	}, func() {
-		s.Runtime.Go(func() {
-			s.Engine.Flush()
-			s.Log.Truncate(position)
-			s.Metrics.Increment(metrics.Checkpoints)
-			s.checkpointPosition.Store(s.Log.GetPosition())
-			s.isCheckpointing.Store(false)
-		})
-	})
 }

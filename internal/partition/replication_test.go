@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
+
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 )
 
 const (
@@ -77,8 +79,8 @@ func (s *testSource) readEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
 	if s.isReading {
 		return nil
 	}
-	entry := &pb.Entry{Data: make([]byte, testEntryBytes-entryOverheadBytes)}
-	return limitEntries(slices.Repeat([]*pb.Entry{entry}, int(s.log.lastIndex+1-firstIndex)), maxBytes)
+	entry := &pb.Entry{Data: make([]byte, testEntryBytes-raftlog.EntryOverheadBytes)}
+	return raftlog.LimitEntries(slices.Repeat([]*pb.Entry{entry}, int(s.log.lastIndex+1-firstIndex)), maxBytes)
 }
 
 func (s *testSource) sendAppend(_, previousIndex uint64, entries []*pb.Entry) {

@@ -50,7 +50,7 @@ func (s *ReplicaStore) HandleRecoveryRequest(request *api.Request, respond func(
 func (w *worker) abandonVoters(nodeIDs []uint64) {
 	for _, r := range slices.Clone(w.replicas.Members()) {
 		r.recovery.abandonedIDs = nodeIDs
-		if !r.log.isMarked {
+		if !r.log.HasLostData {
 			maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return slices.Contains(nodeIDs, id) })
 		}
 		if r.raft == nil {
@@ -73,7 +73,7 @@ func (w *worker) listIncomplete(request *api.ListIncomplete) *api.Response {
 	}
 	// A replica learns late, or without a leader never, that an entry is committed.
 	unapplied := func(yield func(*logpb.Command) bool) {
-		for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
+		for _, entry := range r.log.ListAfter(r.getAppliedIndex()) {
 			if decoded, _ := decodeEntry(entry); !yield(decoded.Command) {
 				return
 			}
@@ -89,8 +89,8 @@ func (w *worker) listIncomplete(request *api.ListIncomplete) *api.Response {
 // listUnconfirmedCommits returns the commits that a resumption would apply, although a
 // later leader may have replaced them with aborts.
 func (r *replica) listUnconfirmedCommits() (commits []*api.IncompleteTransaction) {
-	for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
-		if decoded, _ := decodeEntry(entry); decoded.Index > r.log.commit && decoded.Command.GetCommit() != nil {
+	for _, entry := range r.log.ListAfter(r.getAppliedIndex()) {
+		if decoded, _ := decodeEntry(entry); decoded.Index > r.log.Commit && decoded.Command.GetCommit() != nil {
 			commits = append(commits, &api.IncompleteTransaction{Id: decoded.Command.GetCommit().Id, Participants: []uint64{r.id}, State: api.UnconfirmedState})
 		}
 	}
@@ -143,7 +143,7 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 		r.close()
 	} else if r != nil {
 		r.close()
-		splits, previousCount = r.listUnappliedSplits(), max(previousCount, r.log.divergedGeneration/api.GenerationsPerResumption)
+		splits, previousCount = r.listUnappliedSplits(), max(previousCount, r.log.DivergedGeneration/api.GenerationsPerResumption)
 	}
 	var partitions []*api.Descriptor
 	for _, partition := range append(w.splitDescriptor(request.Partition, splits), request.Children...) {
@@ -168,7 +168,7 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 }
 
 func (r *replica) listUnappliedSplits() (splits []*api.Split) {
-	for _, entry := range r.log.listAfter(r.getAppliedIndex()) {
+	for _, entry := range r.log.ListAfter(r.getAppliedIndex()) {
 		if decoded, _ := decodeEntry(entry); decoded.Command.GetSplit() != nil {
 			splits = append(splits, decoded.Command.GetSplit())
 		}
@@ -215,6 +215,6 @@ func (s *ReplicaStore) startResumed(partitions []*api.Descriptor, done func()) {
 				r.startRaft()
 			}
 		}
-		w.callAfterSync(finished)
+		w.logs.CallAfterSync(finished)
 	}, done)
 }

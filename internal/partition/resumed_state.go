@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -20,7 +21,7 @@ func (w *worker) writeResumedState(r *replica, partitions []*api.Descriptor, los
 	}
 	resumption := &api.ResumePartition{
 		Partition: partitions[0], Children: partitions[1:], LostBefore: lostBefore, MinClock: minClock, SourcePartitionId: r.id,
-		Last: &api.LogPosition{Term: r.log.term, Index: r.log.getLastIndex()},
+		Last: &api.LogPosition{Term: r.log.Term, Index: r.log.GetLastIndex()},
 	}
 	// The log may lack applied entries after a crash, so they precede the record.
 	w.store.Flush()
@@ -29,7 +30,7 @@ func (w *worker) writeResumedState(r *replica, partitions []*api.Descriptor, los
 }
 
 // applyResumption omits the log of an ancestor, whose partition may have replaced its unapplied entries.
-func (w *worker) applyResumption(resumption *api.ResumePartition, state *storage.Partition, log *raftLog) {
+func (w *worker) applyResumption(resumption *api.ResumePartition, state *storage.Partition, log *raftlog.Log) {
 	if !resumption.HasAncestorSource() {
 		w.applyRemainingEntries(resumption, state, log)
 	}
@@ -38,14 +39,14 @@ func (w *worker) applyResumption(resumption *api.ResumePartition, state *storage
 
 // applyRemainingEntries also applies the entries that are not known to be committed, since a follower
 // learns that late. The resumed descriptors replace their membership changes and splits.
-func (w *worker) applyRemainingEntries(resumption *api.ResumePartition, state *storage.Partition, log *raftLog) {
-	for _, entry := range log.listAfter(state.State.AppliedIndex) {
+func (w *worker) applyRemainingEntries(resumption *api.ResumePartition, state *storage.Partition, log *raftlog.Log) {
+	for _, entry := range log.ListAfter(state.State.AppliedIndex) {
 		decoded, _ := decodeEntry(entry)
 		if decoded.Partition = nil; decoded.Command.GetSplit() != nil {
 			decoded.Command = nil
 		}
 		// A later leader may have replaced this abort with the transaction's commit.
-		if finish := decoded.Command.GetFinish(); resumption.LostBefore != 0 && decoded.Index > log.commit && finish != nil && !finish.Outcome.IsCommitted() {
+		if finish := decoded.Command.GetFinish(); resumption.LostBefore != 0 && decoded.Index > log.Commit && finish != nil && !finish.Outcome.IsCommitted() {
 			finish.Outcome = api.NewLostOutcome(nil)
 			if prepared := state.Prepared.Get(api.TransactionID(finish.TransactionId)); prepared != nil {
 				finish.Outcome.Participants = prepared.Record.Participants
@@ -56,13 +57,13 @@ func (w *worker) applyRemainingEntries(resumption *api.ResumePartition, state *s
 }
 
 // completeResumptions writes the remaining batches of the resumptions that a crash has interrupted.
-func (s *ReplicaStore) completeResumptions(getLog func(partitionID uint64) *raftLog) {
+func (s *ReplicaStore) completeResumptions(getLog func(partitionID uint64) *raftlog.Log) {
 	for _, resumption := range storage.LoadPendingResumptions(s.Engine) {
 		// An earlier release ignores the record, and may have continued or removed the replica.
 		id := resumption.GetSourceID()
 		if w, log := s.getWorker(id), *getLog(id); slices.Contains(storage.ListPartitionIDs(s.Engine), id) {
 			state := w.store.Load(id, w.loop.Now())
-			if log.alignWith(state.State); log.term <= resumption.Last.Term && log.getLastIndex() <= resumption.Last.Index {
+			if log.AlignWith(state.State); log.Term <= resumption.Last.Term && log.GetLastIndex() <= resumption.Last.Index {
 				w.applyResumption(resumption, state, &log)
 			}
 		}

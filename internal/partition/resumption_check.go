@@ -155,7 +155,7 @@ func (w *worker) checkPremise(request *api.ResumePartition, logs map[uint64]*api
 	}
 	last, hasLeader := &api.LogPosition{}, false
 	if r := w.replicasByID[request.Partition.Id]; r != nil {
-		last, hasLeader = r.log.getLastPosition(), r.hasHealthyLeader()
+		last, hasLeader = r.log.GetLastPosition(), r.hasHealthyLeader()
 		logs[w.nodeID] = r.describeLog()
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(logs)) {
@@ -205,7 +205,7 @@ func (w *worker) checkSource(request *api.ResumePartition) error {
 		return nil
 	}
 	if r.processReady(); r.state != nil {
-		last = r.log.getLastPosition()
+		last = r.log.GetLastPosition()
 	}
 	// A leader without a quorum may have appended to its log since.
 	if last.IsOlderThan(request.Last) || !r.descriptor.ContainsRange(partition) || r.isRemoved || r.incoming.IsInstalling() {

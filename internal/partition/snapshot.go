@@ -10,13 +10,13 @@ import (
 
 func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *peerpb.SnapshotOffer) {
 	w, message := r.worker, &pb.Message{}
-	if r.processReady(); r.isPaused() || w.isDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.term {
+	if r.processReady(); r.isPaused() || w.isDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.Term {
 		return
 	}
 	if !r.checkSenderGeneration(offer.Partition.GetGeneration()) {
 		return
 	}
-	if message.GetSnapshot().GetMetadata().GetIndex() <= r.log.commit {
+	if message.GetSnapshot().GetMetadata().GetIndex() <= r.log.Commit {
 		r.step(message) // Raft answers with its commit index.
 		return
 	}
@@ -55,11 +55,11 @@ func (r *replica) SubmitSnapshot(encoded []byte) (isSubmitted bool) {
 		return false
 	}
 	message := api.MustUnmarshal(encoded, &pb.Message{})
-	if message.GetTerm() < r.log.term {
+	if message.GetTerm() < r.log.Term {
 		if r.leaderID == 0 {
 			return false
 		}
-		message.From, message.Term = new(r.leaderID), new(r.log.term)
+		message.From, message.Term = new(r.leaderID), new(r.log.Term)
 	}
 	r.step(message)
 	r.processReady()
@@ -73,11 +73,11 @@ func (r *replica) installSnapshot(request *pb.Message) {
 	partition, commit := r.incoming.StartInstallation()
 	// The snapshot's commit index says nothing about the old entries. A checkpoint
 	// must not log it with them, or replay would apply entries that never committed.
-	r.log.commit = r.getAppliedIndex()
+	r.log.Commit = r.getAppliedIndex()
 	w.store.Flush()
 	hasSkippedSplit := r.saveIntactRange(partition)
 	// Without its mark in the log, the new state would count as complete after a crash.
-	r.callAfterSync(func() {
+	r.log.CallAfterSync(func() {
 		w.runtime.Go(func() {
 			if hasSkippedSplit {
 				w.replicaStore.Engine.Flush()
@@ -93,11 +93,10 @@ func (r *replica) finishSnapshot(request *pb.Message) {
 	r.incoming.FinishInstallation()
 	r.closeStandby()
 	r.state = w.store.Load(r.id, w.loop.Now())
-	r.retained.clear()
-	r.log.reset(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
-	r.log.commit = r.getAppliedIndex()
+	r.log.ResetToSnapshot(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
+	r.log.Commit = r.getAppliedIndex()
 	r.writeReset()
-	r.callAfterSync(func() { r.deliverResponses(request.Responses) })
+	r.log.CallAfterSync(func() { r.deliverResponses(request.Responses) })
 	// A snapshot may skip the addition of a replica, or an unsafe recovery.
 	r.mark.additionIndex = r.getAppliedIndex()
 	r.setDescriptor(r.state.State.Partition)

@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -106,7 +107,7 @@ func TestCrashWhileInstallingSnapshotAppliesNoUncommittedEntry(t *testing.T) {
 		Type: pb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1)),
 	}
 	deliver(2, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: &peerpb.RaftMessage{
-		Message: api.MustMarshal(appendRequest), Entries: encodeEntries(newEntries(2, 2, 2)),
+		Message: api.MustMarshal(appendRequest), Entries: []*logpb.LogEntry{{Term: 2}, {Term: 2}},
 	}}})
 	// Node 3 replaces them with a snapshot from term 3.
 	snapshotRequest := &pb.Message{

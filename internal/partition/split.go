@@ -145,15 +145,15 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	r.incoming.CancelTransfer()
 	// After a crash, the child's records are usable only if replay reaches the
 	// split, so its commit index must precede them in the log.
-	r.writeRecord(r.log.makeRecord(r.id, nil))
-	w.submitRecords()
+	r.writeRecord(nil)
+	w.logs.SubmitRecords()
 	r.setDescriptor(r.state.State.Partition, child)
 	r.recentChildIDs = append(r.recentChildIDs, child.Id)
 	w.loop.After(api.IdleTimeout, func() { r.recentChildIDs = r.recentChildIDs[1:] })
 
 	// An earlier run of this node can have had the child only if the split is old.
 	isNew, wasLeader := index > r.recovery.lastIndex, r.leader != nil
-	isMarked, releaseMark := r.log.isMarked && !isNew, func() {}
+	isMarked, releaseMark := r.log.HasLostData && !isNew, func() {}
 	if isMarked {
 		releaseMark = r.retainMarkForChild()
 	}
@@ -170,13 +170,13 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 			if isNew {
 				added.recovery.lastIndex = 0 // The child's own splits are new too.
 			}
-			added.callAfterSync(releaseMark)
+			added.log.CallAfterSync(releaseMark)
 			added.checkDirectory()
 			return
 		}
 		if !isNew || added.mayBeSuperseded() {
 			added.writeReset()
-			added.callAfterSync(releaseMark)
+			added.log.CallAfterSync(releaseMark)
 			added.recovery.abandonedIDs = abandonedIDs
 			added.startRecovery()
 			return

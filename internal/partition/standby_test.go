@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -35,7 +36,7 @@ func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 		},
 	}
 	w.loop, w.runtime = w.resources.Loop, w.resources.Runtime
-	r := &replica{worker: w, id: 1, descriptor: descriptor, state: storage.NewStore(memory, 1<<10).Load(1, 0)}
+	r := &replica{log: &raftlog.Log{}, worker: w, id: 1, descriptor: descriptor, state: storage.NewStore(memory, 1<<10).Load(1, 0)}
 	targetIDs := []uint64{nodeID, 0, nodeID, nodeID, 0}
 	for index, targetID := range targetIDs {
 		id := api.NewTransactionID(int64(index+1), 0, 1)

@@ -18,7 +18,7 @@ func (r *replica) isSupersededBy(partition *api.Descriptor) bool {
 
 // hasDivergedState reports whether the state is that of a diverged log, even if a recovery has ended the divergence.
 func (r *replica) hasDivergedState() bool {
-	generation := r.log.divergedGeneration
+	generation := r.log.DivergedGeneration
 	return generation != 0 && generation/api.GenerationsPerResumption >= r.descriptor.GetResumptionCount()
 }
 

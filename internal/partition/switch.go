@@ -6,6 +6,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
@@ -60,7 +61,7 @@ type switchSource interface {
 	// The switcher only reads the view, the descriptor and the log.
 	getView() liveness.View
 	getDescriptor() *api.Descriptor
-	getLog() *raftLog
+	getLog() *raftlog.Log
 	// getLastProposedIndex includes the proposals that are not in the log yet.
 	getLastProposedIndex() uint64
 	getFollower(nodeID uint64) *follower
@@ -212,7 +213,7 @@ func (s *switcher) recordPhaseTime() {
 // before the pause.
 func (s *switcher) probeTarget() {
 	attempt, target := s.attempt, s.source.getFollower(s.attempt.targetID)
-	attempt.probeIndex, attempt.probeResponseCount, attempt.probeTime = s.source.getLog().getLastIndex(), target.responseCount, s.loop.Now()
+	attempt.probeIndex, attempt.probeResponseCount, attempt.probeTime = s.source.getLog().GetLastIndex(), target.responseCount, s.loop.Now()
 	target.needsHeartbeat = true
 	s.source.sendHeartbeats()
 }
@@ -241,7 +242,7 @@ func (s *switcher) advanceSwitch() {
 		if elapsed >= window || !s.source.getManager().HasRecentContext(window+elapsed) {
 			s.sealHandoff()
 		}
-	} else if attempt.phase == phaseSealed && s.source.getLastProposedIndex() == s.source.getLog().getLastIndex() {
+	} else if attempt.phase == phaseSealed && s.source.getLastProposedIndex() == s.source.getLog().GetLastIndex() {
 		if attempt.purpose == purposeNewTerm {
 			s.source.campaignFromTerm(attempt.term)
 		} else {
@@ -259,7 +260,7 @@ func (s *switcher) advanceCatchUp(isTargetReady bool) {
 		s.abandonSwitch()
 	case !isCurrent || !isTargetReady || s.source.hasMembershipChange():
 	case !s.source.getView()[s.nodeID].IsStalled && s.source.getManager().DelaysSwitch(attempt.phaseTime):
-	case now-attempt.probeTime > maxTargetLag+(now-attempt.phaseTime)/4 || s.source.getLog().getBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
+	case now-attempt.probeTime > maxTargetLag+(now-attempt.phaseTime)/4 || s.source.getLog().GetBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
 		s.probeTarget()
 	default:
 		s.startHandoff()
@@ -326,7 +327,7 @@ func (s *switcher) proposeChunk(chunk *logpb.HandoffChunk) {
 // makes them and its own vote durable with one sync.
 func (s *switcher) announceSeal() {
 	attempt := s.attempt
-	timeout := takeOverTimeout + time.Duration(s.source.getLog().getBytesAfter(s.source.getFollower(attempt.targetID).matchIndex))*time.Second/takeOverBytesPerSecond
+	timeout := takeOverTimeout + time.Duration(s.source.getLog().GetBytesAfter(s.source.getFollower(attempt.targetID).matchIndex))*time.Second/takeOverBytesPerSecond
 	if s.loop.Now()-attempt.phaseTime > timeout || !s.source.getView()[attempt.targetID].IsReachable {
 		s.metrics.Increment(metrics.SwitchesTimedOut)
 		s.source.forceElection()

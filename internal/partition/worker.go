@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -59,14 +60,13 @@ type worker struct {
 	replicas     indexset.Set[*replica]
 	// emptyLogs holds the hard states of an earlier run's empty replicas, by partition ID,
 	// until those exist again.
-	emptyLogs map[uint64]*raftLog
+	emptyLogs map[uint64]*raftlog.Log
 	removals  pendingRemovals
 	// dirty holds the replicas that may have Raft output, and active those to tick.
 	dirty, active []*replica
 	hasTickTimer  bool
 
-	writer        logWriter
-	saver         logSaver
+	logs          *raftlog.Store
 	progress      progressMonitor
 	senders       []env.Sender
 	senderIndex   map[env.Sender]struct{}
@@ -87,8 +87,6 @@ type worker struct {
 	// peerMessageCount is the number of queued peer messages.
 	peerMessageCount atomic.Int64
 
-	// logBytes is the memory of all replicas' entries.
-	logBytes   int
 	lastCallID uint64
 	// relays holds the calls passed on to a leader, by their new ID.
 	relays map[uint64]*call
@@ -105,7 +103,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 			FoundingTag: replicaStore.FoundingTag, InputLag: replicaStore.InputLag,
 		},
 		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),
-		replicasByID: make(map[uint64]*replica), emptyLogs: make(map[uint64]*raftLog), senderIndex: make(map[env.Sender]struct{}),
+		replicasByID: make(map[uint64]*replica), emptyLogs: make(map[uint64]*raftlog.Log), senderIndex: make(map[env.Sender]struct{}),
 		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
 	}
 	w.switches = switchScheduler{nodeID: replicaStore.NodeID, loopCount: replicaStore.LoopCount, settings: &replicaStore.Settings, loop: w.loop, metrics: replicaStore.Metrics}
@@ -131,7 +129,7 @@ func (w *worker) endTurn() {
 	}
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
-	w.submitRecords()
+	w.logs.SubmitRecords()
 	w.permits.GrantPermits()
 	for _, sender := range w.senders {
 		sender.Flush()

@@ -55,7 +55,7 @@ var plantedScenarios = []struct {
 
 var plantedBugs = []plantedBug{
 	{"acknowledging before sync", "partition/ready.go", []replacement{{
-		"r.callAfterSync(func() { r.deliverResponses(message.Responses) })",
+		"r.log.CallAfterSync(func() { r.deliverResponses(message.Responses) })",
 		"r.deliverResponses(message.Responses)",
 	}}},
 	{"dropping read locks from a handoff", "txn/exporter.go", []replacement{{

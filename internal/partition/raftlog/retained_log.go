@@ -1,23 +1,31 @@
-package partition
+package raftlog
 
 import (
 	"sort"
 
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
 
 // retainedLog extends a replica's log to the disk, with the applied entries that
-// another replica may lack. It is an index of pages, and does no I/O.
+// another replica may lack. It is an index of pages, from Store.OpenLog until Log.Close.
 //
 // Invariant: the pages are contiguous, and the last ends at savedIndex, which is then
 // at least the log's baseIndex. So the pages and the log together have no gap.
 type retainedLog struct {
-	store *logstore.Store
-	log   *raftLog
-	pages []logstore.Page
+	indexset.Link
+	partitionID uint64
+	consumer    Consumer
+	reader      pageReader
+	store       *logstore.Store
+	log         *Log
+	pages       []logstore.Page
 	// savedIndex ends the entries that need not stay in memory. They are on the disk,
 	// or the disk had no space for them.
 	savedIndex uint64
+	// memoryBytes is the log's share of Store.memoryBytes.
+	memoryBytes int
+	isClosed    bool
 }
 
 // countPagesThrough returns the number of pages without an entry above index.
@@ -33,10 +41,10 @@ func (l *retainedLog) getBaseIndex() uint64 {
 	return l.log.baseIndex
 }
 
-// getTerm is raftLog.getTerm for both the disk and memory.
+// GetTerm is Log.GetTerm for both the disk and memory.
 func (l *retainedLog) getTerm(index uint64) uint64 {
 	if index >= l.log.baseIndex || index < l.getBaseIndex() {
-		return l.log.getTerm(index)
+		return l.log.GetTerm(index)
 	}
 	page := l.pages[l.countPagesThrough(index)]
 	if index == page.BaseIndex {
@@ -45,18 +53,18 @@ func (l *retainedLog) getTerm(index uint64) uint64 {
 	return page.Term
 }
 
-// listUnsaved divides the unsaved entries in (baseIndex, lastIndex] into ranges of one
-// term and about pageBytes.
-func (l *retainedLog) listUnsaved(partitionID, baseIndex, lastIndex uint64, pageBytes int) (ranges []logstore.Range) {
-	log := l.log
-	for baseIndex = max(baseIndex, l.savedIndex, log.baseIndex); baseIndex < lastIndex; {
-		term, endOffset := log.getTerm(baseIndex+1), log.getOffset(baseIndex)+pageBytes
+// listUnsaved divides the applied, unsaved entries that another replica may lack into ranges of
+// one term and about pageBytes.
+func (l *retainedLog) listUnsaved(pageBytes int) (ranges []logstore.Range) {
+	log, lastIndex := l.log, l.consumer.GetAppliedIndex()
+	for baseIndex := max(log.ReplicatedIndex, l.savedIndex, log.baseIndex); baseIndex < lastIndex; {
+		term, endOffset := log.GetTerm(baseIndex+1), log.getOffset(baseIndex)+pageBytes
 		count := sort.Search(int(lastIndex-baseIndex), func(count int) bool {
 			index := baseIndex + uint64(count)
-			return count > 0 && (log.getOffset(index) >= endOffset || log.getTerm(index+1) != term)
+			return count > 0 && (log.getOffset(index) >= endOffset || log.GetTerm(index+1) != term)
 		})
 		end := baseIndex + uint64(count)
-		ranges = append(ranges, logstore.Range{PartitionID: partitionID, BaseIndex: baseIndex, BaseTerm: log.getTerm(baseIndex), LastIndex: end, Term: term})
+		ranges = append(ranges, logstore.Range{PartitionID: l.partitionID, BaseIndex: baseIndex, BaseTerm: log.GetTerm(baseIndex), LastIndex: end, Term: term})
 		baseIndex = end
 	}
 	return ranges
@@ -74,7 +82,7 @@ func (l *retainedLog) addPages(pages []logstore.Page) {
 		}
 		l.pages, l.savedIndex = append(l.pages, page), page.LastIndex
 	}
-	if l.log.getTerm(l.savedIndex) != pages[len(pages)-1].Term {
+	if l.log.GetTerm(l.savedIndex) != pages[len(pages)-1].Term {
 		l.clear()
 	}
 }

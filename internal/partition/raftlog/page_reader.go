@@ -1,9 +1,7 @@
-package partition
+package raftlog
 
 import (
 	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
@@ -28,18 +26,18 @@ type pageReader struct {
 type loadedPage struct {
 	logstore.Range
 	// entries is nil while the page is being read.
-	entries []*pb.Entry
+	entries []*Entry
 }
 
 // takeEntries returns about maxBytes of entries from firstIndex, which must be on the
 // disk. It returns nil if they are yet to be read.
-func (p *pageReader) takeEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
+func (p *pageReader) takeEntries(firstIndex uint64, maxBytes int) []*Entry {
 	page := p.loadPage(p.retained.pages[p.retained.countPagesThrough(firstIndex-1)])
 	if page.entries == nil {
 		return nil
 	}
 	remaining := page.entries[firstIndex-page.BaseIndex-1:]
-	entries := limitEntries(remaining, maxBytes)
+	entries := LimitEntries(remaining, maxBytes)
 	if len(entries) == len(remaining) {
 		p.unloadPage(page)
 	}
@@ -57,7 +55,7 @@ func (p *pageReader) loadPage(stored logstore.Page) *loadedPage {
 	page, store := &loadedPage{Range: stored.Range}, p.retained.store
 	p.loaded = append(p.loaded, page)
 	p.runtime.Go(func() {
-		entries := decodeEntries(stored.BaseIndex+1, store.Read(stored))
+		entries := DecodeEntries(stored.BaseIndex+1, store.Read(stored))
 		p.loop.Post(func() {
 			if page.entries = entries; len(entries) == 0 {
 				p.unloadPage(page)
