@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -75,7 +76,7 @@ func (w *worker) runBulkJob() {
 	proposalCount := len(l.proposals)
 	if job.propose(); len(l.proposals) > proposalCount {
 		stream.holdWindow(job.byteCount, &l.proposals[len(l.proposals)-1])
-		l.visitBulkLimiters(func(limiter *bulkLimiter) { limiter.recordProposal(job.byteCount, w.loop.Now()) })
+		l.visitBulkLimiters(func(limiter *replication.BulkLimiter) { limiter.RecordProposal(job.byteCount, w.loop.Now()) })
 	}
 	w.scheduleBulkJob()
 }
@@ -128,4 +129,19 @@ func (w *worker) postBulk(callback func()) { w.loop.Schedule(eventloop.ClassBulk
 // chargeBulkSince counts the time since startTime against the loop's share of bulk work.
 func (w *worker) chargeBulkSince(startTime time.Duration) {
 	w.loop.ChargeBulk(w.loop.ReadClock() - startTime)
+}
+
+// visitBulkLimiters calls visit for each healthy follower that is far behind, and makes progress.
+func (l *leader) visitBulkLimiters(visit func(*replication.BulkLimiter)) {
+	l.visitFollowers(func(f *replication.Follower) {
+		isReceivingLog := f.GetMatchIndex() >= l.replica.log.GetRetainedBase() && l.isFarBehind(f.NodeID) && f.GetQuietTickCount() <= int(lagGracePeriod/tickInterval)
+		if peer := l.worker.view[f.NodeID]; (isReceivingLog || l.replica.outgoing.IsPeerReceiving(f.NodeID)) && peer.IsHealthy() && !peer.IsDiskExhausted() {
+			visit(f.GetBulkLimiter())
+		}
+	})
+}
+
+func (l *leader) isBulkLimited() (isLimited bool) {
+	l.visitBulkLimiters(func(limiter *replication.BulkLimiter) { isLimited = isLimited || limiter.IsFull(l.worker.loop.Now()) })
+	return isLimited
 }

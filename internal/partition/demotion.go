@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -65,23 +66,24 @@ func (l *leader) isDemotable(voterID uint64) bool {
 // requestLivenessReports polls the voters whose reports the leader awaits, and reports whether there are any.
 func (l *leader) requestLivenessReports() (isBusy bool) {
 	hasDemotableVoter, shouldSend := slices.ContainsFunc(l.replica.descriptor.Voters, l.isDemotable), false
-	l.visitFollowers(func(f *follower) {
-		if l.replica.descriptor.HasVoter(f.nodeID) && l.worker.isHealthy(f.nodeID) && (hasDemotableVoter || f.linkCutTime != 0) {
-			shouldSend = !f.needsHeartbeat && f.allowPoll(&l.worker.pollPacer, l.worker.loop.Now()) || shouldSend
-			f.needsHeartbeat, isBusy = true, true
+	l.visitFollowers(func(f *replication.Follower) {
+		if l.replica.descriptor.HasVoter(f.NodeID) && l.worker.isHealthy(f.NodeID) && (hasDemotableVoter || f.LinkCutTime != 0) {
+			shouldSend = !f.NeedsHeartbeat() && f.AllowPoll(&l.worker.pollPacer, l.worker.loop.Now()) || shouldSend
+			f.RequestHeartbeat()
+			isBusy = true
 		}
 	})
 	if shouldSend {
-		l.sendHeartbeats()
+		l.SendHeartbeats()
 	}
 	return isBusy
 }
 
 // handleLivenessReport acts on the answer of a voter. report is nil if that finds all replicas healthy.
-func (l *leader) handleLivenessReport(sender *follower, report *peerpb.LivenessReport) {
+func (l *leader) handleLivenessReport(sender *replication.Follower, report *peerpb.LivenessReport) {
 	l.switchIfLinkIsCut(sender, report)
 	for _, id := range l.replica.descriptor.Voters {
-		if id == sender.nodeID || !l.isDemotable(id) || !l.canChangeMembership() {
+		if id == sender.NodeID || !l.isDemotable(id) || !l.canChangeMembership() {
 			continue
 		}
 		if slices.Contains(report.GetDeadIds(), id) || l.mustSpareDisk(id) {
@@ -102,21 +104,21 @@ func (l *leader) demoteVoter(voterID uint64) {
 
 // switchIfLinkIsCut makes sender the leader if it reaches all replicas, and this node does not.
 // The unreachable one would otherwise get no entries, and as a learner no promotion.
-func (l *leader) switchIfLinkIsCut(sender *follower, report *peerpb.LivenessReport) {
+func (l *leader) switchIfLinkIsCut(sender *replication.Follower, report *peerpb.LivenessReport) {
 	switch now := l.worker.loop.Now(); {
 	case len(report.GetUnhealthyIds()) > 0 || !l.replica.hasMatchingReplica(l.worker.isDead):
-		sender.linkCutTime = 0
-	case sender.linkCutTime == 0:
-		sender.linkCutTime = now
+		sender.LinkCutTime = 0
+	case sender.LinkCutTime == 0:
+		sender.LinkCutTime = now
 		l.worker.activateReplica(l.replica)
-	case now-sender.linkCutTime >= linkCutTimeout && l.isServing():
+	case now-sender.LinkCutTime >= linkCutTimeout && l.isServing():
 		for _, id := range l.replica.descriptor.Voters {
 			if l.worker.isDead(id) && !l.hasCaughtUp(id) {
 				l.addLaggingVoter(id)
 			}
 		}
-		if l.switcher.canSucceed(sender.nodeID) {
-			l.switcher.startSwitch(sender.nodeID)
+		if l.switcher.canSucceed(sender.NodeID) {
+			l.switcher.startSwitch(sender.NodeID)
 		}
 	}
 }

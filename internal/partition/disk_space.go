@@ -41,7 +41,7 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 
 // isReplicating reports whether the voter nodeID can acknowledge new entries.
 func (l *leader) isReplicating(nodeID uint64) bool {
-	needsSnapshot := nodeID != l.worker.nodeID && l.getFollower(nodeID).nextIndex <= l.replica.log.GetRetainedBase()
+	needsSnapshot := nodeID != l.worker.nodeID && l.getFollower(nodeID).GetNextIndex() <= l.replica.log.GetRetainedBase()
 	return l.worker.view[nodeID].IsReachable && !l.replica.isLagging(nodeID) && !needsSnapshot
 }
 
@@ -50,7 +50,7 @@ func (l *leader) isReplicating(nodeID uint64) bool {
 func (l *leader) delaysDiskDemotion(nodeID uint64) bool {
 	isExhausted := func(id uint64) bool { return l.worker.view[id].IsDiskExhausted() }
 	return nodeID != l.worker.nodeID && slices.ContainsFunc(l.replica.descriptor.Voters, isExhausted) &&
-		l.getFollower(nodeID).matchIndex > 0 && l.isFarBehind(nodeID)
+		l.getFollower(nodeID).GetMatchIndex() > 0 && l.isFarBehind(nodeID)
 }
 
 // updateReportedIndex returns the applied index for a Raft message. It stops advancing while a
@@ -67,7 +67,7 @@ func (r *replica) updateReportedIndex() uint64 {
 // isBackloggedVoter reports whether nodeID is a follower with a full disk whose reported index is behind.
 func (l *leader) isBackloggedVoter(nodeID uint64) bool {
 	peer := l.worker.view[nodeID]
-	return peer.IsDiskFull() && peer.IsReachable && nodeID != l.worker.nodeID && l.replica.descriptor.HasVoter(nodeID) && l.getFollower(nodeID).isApplyOverdue()
+	return peer.IsDiskFull() && peer.IsReachable && nodeID != l.worker.nodeID && l.replica.descriptor.HasVoter(nodeID) && l.getFollower(nodeID).IsApplyOverdue()
 }
 
 func (l *leader) awaitsBackloggedVoter() bool {
@@ -75,7 +75,7 @@ func (l *leader) awaitsBackloggedVoter() bool {
 		return false
 	}
 	isWithinTimeout := func(id uint64) bool {
-		return l.isBackloggedVoter(id) && l.worker.loop.Now()-l.getFollower(id).overdueTime < minorityBacklogTimeout
+		return l.isBackloggedVoter(id) && l.worker.loop.Now()-l.getFollower(id).GetOverdueTime() < minorityBacklogTimeout
 	}
 	return slices.ContainsFunc(l.replica.descriptor.Voters, isWithinTimeout) ||
 		!l.replica.descriptor.HasQuorum(func(id uint64) bool { return l.isReplicating(id) && !l.isBackloggedVoter(id) })

@@ -62,7 +62,7 @@ func (r *replica) needsHistory(message *pb.Message) bool {
 	switch message.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
 		if r.leader != nil {
-			return !r.descriptor.HasVoter(message.GetTo()) || r.leader.getFollower(message.GetTo()).isRecovering
+			return !r.descriptor.HasVoter(message.GetTo()) || r.leader.getFollower(message.GetTo()).IsRecovering()
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		return !r.mark.omitsHistory

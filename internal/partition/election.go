@@ -172,8 +172,8 @@ func (r *replica) checkCandidate(request *pb.Message) bool {
 	// A candidate that only lacks a link or a heartbeat must not depose a healthy leader.
 	if r.isDisruptiveCandidate(request) {
 		if r.leader != nil {
-			r.leader.getFollower(candidateID).needsHeartbeat = true
-			r.leader.sendHeartbeats()
+			r.leader.getFollower(candidateID).RequestHeartbeat()
+			r.leader.SendHeartbeats()
 		} else if request.GetType() == pb.MsgPreVote {
 			r.election.deferredPreVote = request
 		}

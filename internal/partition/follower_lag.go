@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 )
 
 // lagGracePeriod is how long a follower may lack committed entries without acknowledging
@@ -15,11 +16,11 @@ func (l *leader) listFollowerLags() (lags []*api.FollowerLag) {
 		return nil
 	}
 	appliedIndex := l.replica.getAppliedIndex()
-	l.visitFollowers(func(f *follower) {
-		isUnreachable := !l.worker.view[f.nodeID].IsReachable
-		isBehind := f.matchIndex < appliedIndex && (l.isFarBehind(f.nodeID) || f.quietTickCount > int(lagGracePeriod/tickInterval))
+	l.visitFollowers(func(f *replication.Follower) {
+		isUnreachable := !l.worker.view[f.NodeID].IsReachable
+		isBehind := f.GetMatchIndex() < appliedIndex && (l.isFarBehind(f.NodeID) || f.GetQuietTickCount() > int(lagGracePeriod/tickInterval))
 		if isUnreachable || isBehind {
-			lags = append(lags, &api.FollowerLag{NodeId: f.nodeID, EntryCount: appliedIndex - min(f.matchIndex, appliedIndex), Unreachable: isUnreachable})
+			lags = append(lags, &api.FollowerLag{NodeId: f.NodeID, EntryCount: appliedIndex - min(f.GetMatchIndex(), appliedIndex), Unreachable: isUnreachable})
 		}
 	})
 	return lags

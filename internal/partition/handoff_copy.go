@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *switcher) startCopy() {
 		isTargetOnly: s.hasPurpose(purposeTransfer) && byteCount <= settings.ReplicaLogBytes/4,
 	}
 	if s.hasPurpose(purposeTransfer) {
-		s.source.getFollower(s.attempt.targetID).quietTickCount = 0
+		s.source.getFollower(s.attempt.targetID).ResetQuietTickCount()
 	}
 	s.source.getManager().StartPacing()
 	s.enterPhase(phaseCopying)
@@ -53,10 +54,10 @@ func (s *switcher) startCopy() {
 func (s *switcher) advanceCopy() {
 	attempt, progress, commitIndex := s.attempt, &s.attempt.copy, s.source.getLog().Commit
 	matchIndex, appliedIndex := commitIndex, commitIndex
-	var target *follower
+	var target *replication.Follower
 	if attempt.purpose == purposeTransfer {
 		target = s.source.getFollower(attempt.targetID)
-		matchIndex, appliedIndex = target.matchIndex, target.appliedIndex
+		matchIndex, appliedIndex = target.GetMatchIndex(), target.GetAppliedIndex()
 	}
 	progress.pendingIndexes = slices.DeleteFunc(progress.pendingIndexes, func(index uint64) bool { return index <= matchIndex })
 	switch {
@@ -68,10 +69,10 @@ func (s *switcher) advanceCopy() {
 		}
 	case s.loop.Now()-attempt.probeTime > catchUpTimeout:
 		s.handleCopyTimeout()
-	case target != nil && len(progress.pendingIndexes) == 0 && commitIndex >= progress.lastIndex && !target.needsHeartbeat:
+	case target != nil && len(progress.pendingIndexes) == 0 && commitIndex >= progress.lastIndex && !target.NeedsHeartbeat():
 		// The heartbeat carries the commit index, and its answer the applied index.
-		target.needsHeartbeat = true
-		s.source.sendHeartbeats()
+		target.RequestHeartbeat()
+		s.source.SendHeartbeats()
 	}
 }
 
@@ -139,7 +140,7 @@ func (s *switcher) dispatchParkedStatements() {
 // tickCopy keeps commits from depending on a target that has stopped acknowledging, and gives
 // parked statements the room of the transactions that have ended.
 func (s *switcher) tickCopy() {
-	if s.attempt.copy.isTargetOnly && s.source.getFollower(s.attempt.targetID).quietTickCount >= maxQuietTickCount {
+	if s.attempt.copy.isTargetOnly && s.source.getFollower(s.attempt.targetID).GetQuietTickCount() >= maxQuietTickCount {
 		s.attempt.copy.isTargetOnly = false
 	}
 	s.dispatchParkedStatements()

@@ -3,6 +3,8 @@ package partition
 import (
 	"slices"
 	"time"
+
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 )
 
 // A returned replica is promoted before it has caught up, so that the partition survives
@@ -82,19 +84,19 @@ func (l *leader) addLaggingVoter(nodeID uint64) {
 
 func (l *leader) announceLaggingVoters(nodeIDs []uint64) {
 	l.replica.setLaggingVoters(nodeIDs)
-	l.visitFollowers(func(f *follower) { f.needsHeartbeat = true })
-	l.sendHeartbeats()
+	l.visitFollowers(func(f *replication.Follower) { f.RequestHeartbeat() })
+	l.SendHeartbeats()
 }
 
 // hasCaughtUp reports whether a follower keeps up with the log.
 func (l *leader) hasCaughtUp(nodeID uint64) bool {
 	f := l.getFollower(nodeID)
-	return !l.isFarBehind(nodeID) && f.quietTickCount <= 1 || f.matchIndex == l.replica.log.GetLastIndex()
+	return !l.isFarBehind(nodeID) && f.GetQuietTickCount() <= 1 || f.GetMatchIndex() == l.replica.log.GetLastIndex()
 }
 
 // canPromoteEarly reports whether a learner may vote before it has caught up. The two
 // voters remain a majority. A second or a fourth voter would make the quorum larger.
 func (l *leader) canPromoteEarly(learnerID uint64) bool {
 	f := l.getFollower(learnerID)
-	return len(l.replica.descriptor.Voters) == 2 && f.responseCount > 0 && (f.appliedIndex > 0 || l.replica.descriptor.HasDemoted(learnerID))
+	return len(l.replica.descriptor.Voters) == 2 && f.GetResponseCount() > 0 && (f.GetAppliedIndex() > 0 || l.replica.descriptor.HasDemoted(learnerID))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
@@ -61,7 +62,7 @@ type leader struct {
 	needsRound    bool
 	callbacks     map[uint64]func(*api.Response, uint64)
 
-	replication replication
+	replicator replication.Replicator
 	// announcesCommit sends the commit index at once, not with the next entry.
 	announcesCommit bool
 
@@ -95,10 +96,10 @@ func newLeader(r *replica) *leader {
 	r.worker.activateReplica(r)
 	r.takeOver = nil
 	l := &leader{replica: r, worker: r.worker, session: 1, consumptionTime: r.worker.loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
-	l.replication.source = l
+	l.replicator = replication.NewReplicator(l, r.log, r.worker.sendWindows, r.markDirty)
 	l.switcher = switcher{switchScheduler: &r.worker.switches, source: l}
 	// The followers must exist before the log has the term's first entry.
-	l.visitFollowers(func(*follower) {})
+	l.visitFollowers(func(*replication.Follower) {})
 	l.excludedID = l.replica.findDepartingVoter(r.listPendingDescriptors()...)
 	return l
 }
@@ -158,7 +159,7 @@ func (r *replica) closeLeader() {
 	l.closeManager()
 	l.closeSplitStandby()
 	l.session = 0
-	l.replication.close()
+	l.replicator.Close()
 	r.worker.permits.DiscardProposals(len(l.proposals))
 	l.switcher.endSwitch()
 }

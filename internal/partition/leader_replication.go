@@ -8,17 +8,16 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-// maxFollowerLagBytes is how far a healthy follower may be behind before bulk
-// writes are rate-limited for it.
-const maxFollowerLagBytes = 4 << 20
-
-func (l *leader) getFollower(nodeID uint64) *follower { return l.replication.getFollower(nodeID) }
+func (l *leader) getFollower(nodeID uint64) *replication.Follower {
+	return l.replicator.GetFollower(nodeID)
+}
 
 // visitFollowers calls visit for each other member of the partition.
-func (l *leader) visitFollowers(visit func(*follower)) {
+func (l *leader) visitFollowers(visit func(*replication.Follower)) {
 	for _, nodeIDs := range [2][]uint64{l.replica.descriptor.Voters, l.replica.descriptor.Learners} {
 		for _, nodeID := range nodeIDs {
 			if nodeID != l.worker.nodeID {
@@ -30,7 +29,7 @@ func (l *leader) visitFollowers(visit func(*follower)) {
 
 func (l *leader) dropFollower(nodeID uint64) {
 	l.replica.outgoing.CloseTransfer(nodeID)
-	l.replication.removeFollower(nodeID)
+	l.replicator.RemoveFollower(nodeID)
 }
 
 func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
@@ -42,40 +41,32 @@ func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
 	return progress
 }
 
-func (l *leader) getLogBounds() logBounds {
-	return logBounds{commitIndex: l.replica.log.Commit, lastIndex: l.replica.log.GetLastIndex(), replicatedIndex: l.replica.log.ReplicatedIndex, now: l.worker.loop.Now()}
+func (l *leader) GetLogBounds() replication.LogBounds {
+	return replication.LogBounds{CommitIndex: l.replica.log.Commit, LastIndex: l.replica.log.GetLastIndex(), ReplicatedIndex: l.replica.log.ReplicatedIndex, Now: l.worker.loop.Now()}
 }
 
-func (l *leader) getSendWindow(nodeID uint64) *sendWindow {
-	w := l.worker
-	if w.sendWindows[nodeID] == nil {
-		w.sendWindows[nodeID] = newSendWindow(w.resources.Settings.BulkBytes/2, w.replicaStore.Settings.PeerWindowBytes/w.replicaStore.LoopCount)
-	}
-	return w.sendWindows[nodeID]
-}
-
-func (l *leader) getSendPolicy(nodeID uint64) sendPolicy {
+func (l *leader) GetSendPolicy(nodeID uint64) replication.SendPolicy {
 	switch {
 	case !l.worker.view[nodeID].IsReachable:
-		return policyUnreachable
+		return replication.PolicyUnreachable
 	case l.switcher.isWithheldFrom(nodeID):
-		return policyWithheld
+		return replication.PolicyWithheld
 	case (l.isChangingMembership || l.manager == nil) && !l.replica.descriptor.HasVoter(nodeID):
 		// Invariant: a learner receives its promotion only once that is committed.
 		// Otherwise it could hold committed entries without knowing that it may campaign.
-		return policyWithheld
+		return replication.PolicyWithheld
 	}
-	return policyOpen
+	return replication.PolicyOpen
 }
 
-func (l *leader) isAwaited(nodeID uint64) bool {
+func (l *leader) IsAwaited(nodeID uint64) bool {
 	isCurrent := func(id uint64) bool {
-		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || l.getFollower(id).isLive(l.replica.log.Commit))
+		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || l.getFollower(id).IsLive(l.replica.log.Commit))
 	}
 	return l.switcher.isTarget(nodeID) || l.replica.descriptor.HasVoter(nodeID) && !l.replica.descriptor.HasQuorum(isCurrent)
 }
 
-func (l *leader) sendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
+func (l *leader) SendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
 	fields := &struct {
 		message                          pb.Message
 		kind                             pb.MessageType
@@ -102,21 +93,23 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 	if response.GetReject() {
 		// Recovery protects only the acknowledgements that Raft has counted. Those of a
 		// departing voter are not, so its disk may have lost them unnoticed.
-		f.matchIndex = min(f.matchIndex, l.getProgress(nodeID).Match)
+		f.LimitMatchIndex(l.getProgress(nodeID).Match)
 	}
-	previousMatchIndex := f.matchIndex
-	f.isMarked = envelope.Marked
-	f.handleResponse(response, envelope.ProgressIndex, l.worker.loop.Now())
+	previousMatchIndex := f.GetMatchIndex()
+	f.HandleResponse(replication.Response{
+		IsHeartbeat: response.GetType() == pb.MsgHeartbeatResp, IsRejected: response.GetReject(), Index: response.GetIndex(),
+		HintIndex: response.GetRejectHint(), HintTerm: response.GetLogTerm(), AppliedIndex: envelope.ProgressIndex, HasLostData: envelope.Marked,
+	}, l.worker.loop.Now())
 	if l.isBackloggedVoter(nodeID) {
 		// It applies more than it reports. Without credit it could fall behind the retained log,
 		// and a full disk accepts no snapshot.
-		f.releaseAcknowledged(f.matchIndex)
+		f.ReleaseAcknowledged()
 	}
 	l.replica.markDirty()
-	if f.matchIndex > previousMatchIndex && l.replica.outgoing.HandleAcknowledgement(nodeID, f.matchIndex) {
+	if f.GetMatchIndex() > previousMatchIndex && l.replica.outgoing.HandleAcknowledgement(nodeID, f.GetMatchIndex()) {
 		l.replica.resumeReplication(nodeID)
 	}
-	if isVoter := l.replica.descriptor.HasVoter(nodeID); isVoter && f.appliedIndex == 0 {
+	if isVoter := l.replica.descriptor.HasVoter(nodeID); isVoter && f.GetAppliedIndex() == 0 {
 		l.addLaggingVoter(nodeID)
 	} else if !isVoter && l.canChangeMembership() {
 		// The term may end, or another voter fail, before the next tick.
@@ -129,15 +122,15 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 
 // sendAppends requires that the log holds all of Raft's entries.
 func (l *leader) sendAppends() {
-	log := l.getLogBounds()
-	l.visitFollowers(func(f *follower) { f.sendAppends(log, l.announcesCommit) })
+	log := l.GetLogBounds()
+	l.visitFollowers(func(f *replication.Follower) { f.SendAppends(log, l.announcesCommit) })
 }
 
 func (l *leader) endReplicationTurn() {
 	l.recordHeldIndexes()
 	l.sendAppends()
 	replicatedIndex := l.replica.log.GetLastIndex()
-	l.visitFollowers(func(f *follower) { replicatedIndex = min(replicatedIndex, f.matchIndex) })
+	l.visitFollowers(func(f *replication.Follower) { replicatedIndex = min(replicatedIndex, f.GetMatchIndex()) })
 	l.replica.log.ReplicatedIndex = replicatedIndex
 	if l.manager != nil && l.split == nil && !l.switcher.isActive() && !l.isChangingMembership {
 		l.announcesCommit = false
@@ -146,14 +139,18 @@ func (l *leader) endReplicationTurn() {
 
 // requestHeartbeats addresses the voters, for a confirmation round.
 func (l *leader) requestHeartbeats() {
-	l.visitFollowers(func(f *follower) { f.needsHeartbeat = f.needsHeartbeat || l.replica.descriptor.HasVoter(f.nodeID) })
+	l.visitFollowers(func(f *replication.Follower) {
+		if l.replica.descriptor.HasVoter(f.NodeID) {
+			f.RequestHeartbeat()
+		}
+	})
 }
 
 func (l *leader) shouldSendHeartbeat(nodeID uint64) bool {
-	return l.replica.descriptor.HasReplica(nodeID) && l.worker.view[nodeID].IsReachable && l.getFollower(nodeID).needsHeartbeat
+	return l.replica.descriptor.HasReplica(nodeID) && l.worker.view[nodeID].IsReachable && l.getFollower(nodeID).NeedsHeartbeat()
 }
 
-func (l *leader) sendHeartbeats() {
+func (l *leader) SendHeartbeats() {
 	if l.replica.raft.BasicStatus().RaftState == raft.StateLeader {
 		l.replica.raft.Tick()
 	}
@@ -165,14 +162,16 @@ func (l *leader) tickReplication() (isBusy bool) {
 	if len(l.confirmations) > 0 {
 		l.requestHeartbeats()
 	}
-	shouldSend, log := false, l.getLogBounds()
-	l.visitFollowers(func(f *follower) {
-		f.needsHeartbeat = f.needsHeartbeat || l.isBackloggedVoter(f.nodeID)
-		isBusy = f.tick(log) || isBusy
-		shouldSend = f.needsHeartbeat && f.allowPoll(&l.worker.pollPacer, log.now) || shouldSend
+	shouldSend, log := false, l.GetLogBounds()
+	l.visitFollowers(func(f *replication.Follower) {
+		if l.isBackloggedVoter(f.NodeID) {
+			f.RequestHeartbeat()
+		}
+		isBusy = f.Tick(log) || isBusy
+		shouldSend = f.NeedsHeartbeat() && f.AllowPoll(&l.worker.pollPacer, log.Now) || shouldSend
 	})
 	if shouldSend {
-		l.sendHeartbeats()
+		l.SendHeartbeats()
 	}
 	return isBusy
 }
@@ -181,14 +180,12 @@ func (l *leader) tickReplication() (isBusy bool) {
 // leader learns of its successor. Without a quorum it stops answering.
 func (l *leader) handleViewChange(previous liveness.View) {
 	view := l.worker.view
-	l.visitFollowers(func(f *follower) {
-		if view[f.nodeID].IsReachable && view[f.nodeID] != previous[f.nodeID] {
-			// Its last report may be from before a wipe, so it counts as marked until it answers.
-			f.needsHeartbeat, f.isProbeDue, f.isMarked = true, true, true
-			f.recordPoll(l.worker.loop.Now())
+	l.visitFollowers(func(f *replication.Follower) {
+		if view[f.NodeID].IsReachable && view[f.NodeID] != previous[f.NodeID] {
+			f.RecordReturn(l.worker.loop.Now())
 		}
 	})
-	l.sendHeartbeats()
+	l.SendHeartbeats()
 	if !view.CanReachMajority(l.replica.descriptor) {
 		l.redirectCalls()
 	}
@@ -201,12 +198,4 @@ func (l *leader) redirectCalls() {
 	}
 }
 
-func (l *leader) getRetainedBase() uint64 { return l.replica.log.GetRetainedBase() }
-
-func (l *leader) getRetainedTerm(index uint64) uint64 { return l.replica.log.GetRetainedTerm(index) }
-
 func (l *leader) markDirty() { l.replica.markDirty() }
-
-func (l *leader) readEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
-	return l.replica.log.ReadEntries(firstIndex, maxBytes)
-}

@@ -3,6 +3,7 @@ package partition
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -24,7 +25,7 @@ func TestFollowerGetsEntriesAgainWhoseAcknowledgementRaftIgnored(t *testing.T) {
 	respond(&pb.Message{Index: new(uint64(2))})
 	// The follower's disk is then rolled back.
 	respond(&pb.Message{Index: new(uint64(2)), Reject: new(true), RejectHint: new(uint64(1))})
-	requireCount(t, "nextIndex", int(r.leader.getFollower(2).nextIndex), 2)
+	require.Equal(t, 2, int(r.leader.getFollower(2).GetNextIndex()), "nextIndex")
 }
 
 // The window is shared, so credit that stays charged would hold back other partitions.
@@ -37,12 +38,11 @@ func TestRemovalByEarlierLeaderReturnsCredit(t *testing.T) {
 	deliver(pb.MsgApp, 2, 2, &logpb.LogEntry{Term: 2, Configuration: true, Data: api.MustMarshal(removal)})
 	deliver(pb.MsgTimeoutNow, 2, 2)
 	deliver(pb.MsgVoteResp, 2, 3)
-	window := r.leader.getSendWindow(3)
-	requireCount(t, "liveBytes before the removal", window.liveBytes, raftlog.EntryOverheadBytes)
+	require.Equal(t, raftlog.EntryOverheadBytes, r.worker.sendWindows.GetLiveBytes(3), "liveBytes before the removal")
 
 	response := &pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(3)), Index: new(uint64(3))}
 	r.handleRaftMessage(2, &peerpb.RaftMessage{Message: api.MustMarshal(response)})
 	r.processReady()
-	requireCount(t, "voters", len(r.descriptor.Voters), 2)
-	requireCount(t, "liveBytes after the removal", window.liveBytes, 0)
+	require.Equal(t, 2, len(r.descriptor.Voters), "voters")
+	require.Equal(t, 0, r.worker.sendWindows.GetLiveBytes(3), "liveBytes after the removal")
 }

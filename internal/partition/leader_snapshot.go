@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 )
 
 // canReceiveSnapshot excludes a follower that is receiving one, or would ignore the offer.
@@ -13,7 +14,7 @@ func (l *leader) canReceiveSnapshot(nodeID uint64) bool {
 }
 
 // offerSnapshot starts a transfer, unless the follower cannot receive it or it must wait for a slot.
-func (l *leader) offerSnapshot(nodeID uint64) (isOffered bool) {
+func (l *leader) OfferSnapshot(nodeID uint64) (isOffered bool) {
 	if !l.canReceiveSnapshot(nodeID) {
 		return false
 	}
@@ -36,27 +37,27 @@ func (s *ReplicaStore) grantSnapshotSlot(partitionID, nodeID uint64) {
 
 // useSnapshotSlot starts a transfer that has waited for its slot, if the follower still needs it.
 func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
-	if !l.replica.descriptor.HasReplica(nodeID) || l.getSendPolicy(nodeID) != policyOpen || !l.canReceiveSnapshot(nodeID) || l.replica.outgoing.HasTransfer(nodeID) {
+	if !l.replica.descriptor.HasReplica(nodeID) || l.GetSendPolicy(nodeID) != replication.PolicyOpen || !l.canReceiveSnapshot(nodeID) || l.replica.outgoing.HasTransfer(nodeID) {
 		return false
 	}
 	f := l.getFollower(nodeID)
-	if f.nextIndex > l.replica.log.GetRetainedBase() {
+	if f.GetNextIndex() > l.replica.log.GetRetainedBase() {
 		return false
 	}
-	f.isAwaitingSnapshot = true
+	f.RecordSnapshotTransfer()
 	l.startOutgoingSnapshot(nodeID)
 	return true
 }
 
 // startOutgoingSnapshot requires a slot.
 func (l *leader) startOutgoingSnapshot(nodeID uint64) {
-	w, r, window := l.worker, l.replica, l.getSendWindow(nodeID)
+	w, r, limiter := l.worker, l.replica, l.worker.sendWindows.GetBulkLimiter(nodeID)
 	w.store.Flush()
 	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(w.nodeID), To: new(nodeID), Term: new(l.replica.log.Term)}
 	message.Snapshot, _ = raftStorage{r}.Snapshot()
 	r.outgoing.StartTransfer(raftsnapshot.Offer{
 		ToNodeID: nodeID, ToIncarnation: w.view[nodeID].Incarnation, Index: r.getAppliedIndex(), Partition: r.descriptor,
-		Message: api.MustMarshal(message), RecordChunk: window.bulkLimiter.recordCatchUp,
+		Message: api.MustMarshal(message), RecordChunk: limiter.RecordCatchUp,
 	})
 	w.activateReplica(r)
 }
@@ -64,8 +65,8 @@ func (l *leader) startOutgoingSnapshot(nodeID uint64) {
 // resumeReplication lets a leader probe nodeID again, after the end of a snapshot transfer.
 func (r *replica) resumeReplication(nodeID uint64) {
 	if l := r.leader; l != nil {
-		l.getFollower(nodeID).restartProbing()
-		l.getFollower(nodeID).needsHeartbeat = true
-		l.sendHeartbeats()
+		l.getFollower(nodeID).RestartProbing()
+		l.getFollower(nodeID).RequestHeartbeat()
+		l.SendHeartbeats()
 	}
 }

@@ -30,7 +30,7 @@ func (l *leader) recordTakeover(hasHandoff bool) {
 func (l *leader) describeCommitBlocker() string {
 	voters := l.replica.descriptor.Voters
 	absentIDs := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
-		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || !l.getFollower(id).isRecovering)
+		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || !l.getFollower(id).IsRecovering())
 	})
 	if l.replica.descriptor.HasQuorum(func(id uint64) bool { return !slices.Contains(absentIDs, id) }) {
 		return ""

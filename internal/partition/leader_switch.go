@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -36,8 +37,8 @@ func (l *leader) countLeaders() map[uint64]int {
 }
 
 func (l *leader) isFarBehind(nodeID uint64) bool {
-	match := l.getFollower(nodeID).matchIndex
-	return match < max(l.replica.log.GetBaseIndex(), 1) || l.replica.log.GetBytesAfter(match) > maxFollowerLagBytes
+	match := l.getFollower(nodeID).GetMatchIndex()
+	return match < max(l.replica.log.GetBaseIndex(), 1) || l.replica.log.GetBytesAfter(match) > replication.MaxFollowerLagBytes
 }
 
 // chunkBuffer holds the command of a loop's latest handoff chunk. One of the spare buffers would

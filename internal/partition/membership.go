@@ -43,7 +43,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	// A move is complete when the replicas that stay are all healthy voters that have caught up.
 	staying := slices.DeleteFunc(partition.ListReplicas(), isLeaving)
 	isAwaited := func(id uint64) bool {
-		return !partition.HasVoter(id) || l.replica.isLagging(id) || !w.view[id].IsHealthy() || id != w.nodeID && (!l.hasCaughtUp(id) || l.getFollower(id).isMarked)
+		return !partition.HasVoter(id) || l.replica.isLagging(id) || !w.view[id].IsHealthy() || id != w.nodeID && (!l.hasCaughtUp(id) || l.getFollower(id).HasLostData())
 	}
 	if partition.Leaving == 0 || slices.ContainsFunc(staying, isAwaited) {
 		return isBusy
@@ -55,7 +55,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 // isUnusableLearner reports whether learnerID is dead, or cannot become a voter before its disk has space.
 func (l *leader) isUnusableLearner(learnerID uint64) bool {
 	peer := l.worker.view[learnerID]
-	return peer.IsDead || peer.IsDiskExhausted() || peer.IsDiskFull() && (!l.isPromotable(learnerID) || l.getFollower(learnerID).isMarked)
+	return peer.IsDead || peer.IsDiskExhausted() || peer.IsDiskFull() && (!l.isPromotable(learnerID) || l.getFollower(learnerID).HasLostData())
 }
 
 // dropLeavingReplica takes the next step toward the removal of the source of a move.
@@ -82,12 +82,12 @@ func (l *leader) isPromotable(learnerID uint64) bool {
 // marked voter would use up the partition's tolerance for the loss of one disk.
 func (l *leader) promoteIfReady(learnerID uint64) (isProposed bool) {
 	f, hasCaughtUp := l.getFollower(learnerID), l.hasCaughtUp(learnerID)
-	if !hasCaughtUp && !l.canPromoteEarly(learnerID) || f.isMarked || !l.isPromotable(learnerID) {
+	if !hasCaughtUp && !l.canPromoteEarly(learnerID) || f.HasLostData() || !l.isPromotable(learnerID) {
 		return false
 	}
 	// A former voter has applied the entry that added it.
-	if f.appliedIndex < l.replica.mark.additionIndex && !l.replica.descriptor.HasDemoted(learnerID) {
-		f.needsHeartbeat = true
+	if f.GetAppliedIndex() < l.replica.mark.additionIndex && !l.replica.descriptor.HasDemoted(learnerID) {
+		f.RequestHeartbeat()
 		return false
 	}
 	l.worker.metrics.Increment(metrics.LearnersPromoted)

@@ -211,7 +211,7 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 		envelope.ProgressIndex, envelope.Entries, message.Entries = r.log.ReplicatedIndex, raftlog.EncodeEntries(message.Entries), nil
 		envelope.LaggingVoters, envelope.Progress = r.lagging.nodeIDs, r.log.Progress
 		if r.leader != nil {
-			r.leader.getFollower(message.GetTo()).announcedIndex = r.log.ReplicatedIndex
+			r.leader.getFollower(message.GetTo()).RecordAnnouncement(r.log.ReplicatedIndex)
 		}
 	}
 	if message.GetType() == pb.MsgHeartbeatResp {

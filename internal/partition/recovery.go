@@ -421,10 +421,10 @@ func (r *replica) isBelowFloor(position *api.LogPosition) bool {
 // otherwise the leader starts a new term, keeping its transactions.
 func (l *leader) checkRestartedFollower(nodeID uint64, probe *peerpb.RecoveryProbe) (isConsistent bool) {
 	f := l.getFollower(nodeID)
-	f.appliedIndex, f.needsHeartbeat, f.isRecovering = probe.AppliedIndex, true, true
+	f.RecordRestart(probe.AppliedIndex)
 	l.worker.activateReplica(l.replica)
 	// Raft does not see the acknowledgements of a voter whose demotion is pending.
-	match := max(l.getProgress(nodeID).Match, f.matchIndex)
+	match := max(l.getProgress(nodeID).Match, f.GetMatchIndex())
 	l.replica.raiseProgress(nodeID, min(match, l.replica.log.Commit), 0)
 	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.replica.log.Term && probe.Last.GetIndex() >= match {
 		return true

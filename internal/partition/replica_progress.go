@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 )
 
 // Each replica keeps the highest known api.ReplicaProgress of every member of its partition,
@@ -81,7 +82,9 @@ func (r *replica) tickProgress() (isBusy bool) {
 // entry before the leader has synced it.
 func (l *leader) recordHeldIndexes() {
 	l.replica.raiseProgress(l.worker.nodeID, l.replica.getAppliedIndex(), 0)
-	l.visitFollowers(func(f *follower) { l.replica.raiseProgress(f.nodeID, min(f.matchIndex, l.replica.log.Commit), 0) })
+	l.visitFollowers(func(f *replication.Follower) {
+		l.replica.raiseProgress(f.NodeID, min(f.GetMatchIndex(), l.replica.log.Commit), 0)
+	})
 }
 
 // initializeRecoveryCount lets the sole voter of a resumption, whose log is new, continue above

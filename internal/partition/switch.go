@@ -7,6 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
 )
@@ -64,7 +65,7 @@ type switchSource interface {
 	getLog() *raftlog.Log
 	// getLastProposedIndex includes the proposals that are not in the log yet.
 	getLastProposedIndex() uint64
-	getFollower(nodeID uint64) *follower
+	getFollower(nodeID uint64) *replication.Follower
 	isFarBehind(nodeID uint64) bool
 	isLagging(nodeID uint64) bool
 	// getManager returns the transactions, or nil before the leader has served.
@@ -76,7 +77,7 @@ type switchSource interface {
 
 	// proposeHandoff does not retain chunk.
 	proposeHandoff(chunk *logpb.HandoffChunk)
-	sendHeartbeats()
+	SendHeartbeats()
 	// setCommitAnnouncements selects whether followers get the commit index at once.
 	setCommitAnnouncements(isEnabled bool)
 	// sendTakeOver asks targetID to campaign once it has the whole log.
@@ -213,9 +214,9 @@ func (s *switcher) recordPhaseTime() {
 // before the pause.
 func (s *switcher) probeTarget() {
 	attempt, target := s.attempt, s.source.getFollower(s.attempt.targetID)
-	attempt.probeIndex, attempt.probeResponseCount, attempt.probeTime = s.source.getLog().GetLastIndex(), target.responseCount, s.loop.Now()
-	target.needsHeartbeat = true
-	s.source.sendHeartbeats()
+	attempt.probeIndex, attempt.probeResponseCount, attempt.probeTime = s.source.getLog().GetLastIndex(), target.GetResponseCount(), s.loop.Now()
+	target.RequestHeartbeat()
+	s.source.SendHeartbeats()
 }
 
 // advanceSwitch runs at the end of each turn of the leader.
@@ -254,13 +255,13 @@ func (s *switcher) advanceSwitch() {
 func (s *switcher) advanceCatchUp(isTargetReady bool) {
 	attempt, target := s.attempt, s.source.getFollower(s.attempt.targetID)
 	now := s.loop.Now()
-	isCurrent := target.responseCount > attempt.probeResponseCount && target.matchIndex >= attempt.probeIndex
+	isCurrent := target.GetResponseCount() > attempt.probeResponseCount && target.GetMatchIndex() >= attempt.probeIndex
 	switch {
 	case now-attempt.phaseTime > catchUpTimeout:
 		s.abandonSwitch()
 	case !isCurrent || !isTargetReady || s.source.hasMembershipChange():
 	case !s.source.getView()[s.nodeID].IsStalled && s.source.getManager().DelaysSwitch(attempt.phaseTime):
-	case now-attempt.probeTime > maxTargetLag+(now-attempt.phaseTime)/4 || s.source.getLog().GetBytesAfter(target.appliedIndex) > 2*maxFollowerLagBytes:
+	case now-attempt.probeTime > maxTargetLag+(now-attempt.phaseTime)/4 || s.source.getLog().GetBytesAfter(target.GetAppliedIndex()) > 2*replication.MaxFollowerLagBytes:
 		s.probeTarget()
 	default:
 		s.startHandoff()
@@ -327,7 +328,7 @@ func (s *switcher) proposeChunk(chunk *logpb.HandoffChunk) {
 // makes them and its own vote durable with one sync.
 func (s *switcher) announceSeal() {
 	attempt := s.attempt
-	timeout := takeOverTimeout + time.Duration(s.source.getLog().GetBytesAfter(s.source.getFollower(attempt.targetID).matchIndex))*time.Second/takeOverBytesPerSecond
+	timeout := takeOverTimeout + time.Duration(s.source.getLog().GetBytesAfter(s.source.getFollower(attempt.targetID).GetMatchIndex()))*time.Second/takeOverBytesPerSecond
 	if s.loop.Now()-attempt.phaseTime > timeout || !s.source.getView()[attempt.targetID].IsReachable {
 		s.metrics.Increment(metrics.SwitchesTimedOut)
 		s.source.forceElection()

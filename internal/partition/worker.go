@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -70,7 +71,7 @@ type worker struct {
 	progress      progressMonitor
 	senders       []env.Sender
 	senderIndex   map[env.Sender]struct{}
-	sendWindows   map[uint64]*sendWindow
+	sendWindows   *replication.Windows
 	bulk          bulkScheduler
 	deferral      outcomeDeferral
 	permits       *admission.Window
@@ -104,7 +105,8 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 		},
 		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), emptyLogs: make(map[uint64]*raftlog.Log), senderIndex: make(map[env.Sender]struct{}),
-		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call), sendWindows: make(map[uint64]*sendWindow),
+		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
+		sendWindows: replication.NewWindows(replicaStore.Settings.BulkBytes/2, replicaStore.Settings.PeerWindowBytes/replicaStore.LoopCount),
 	}
 	w.switches = switchScheduler{nodeID: replicaStore.NodeID, loopCount: replicaStore.LoopCount, settings: &replicaStore.Settings, loop: w.loop, metrics: replicaStore.Metrics}
 	w.drain.handoffsByPartitionID = make(map[uint64]trackedHandoff)
@@ -180,9 +182,7 @@ func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessag
 	}
 	switch body := message.Body.(type) {
 	case *peerpb.PeerMessage_Raft:
-		if window := w.sendWindows[fromNodeID]; window != nil {
-			window.senderDelay = w.loop.GetQueueDelay()
-		}
+		w.sendWindows.RecordQueueDelay(fromNodeID, w.loop.GetQueueDelay())
 		r.handleRaftMessage(fromNodeID, body.Raft)
 	case *peerpb.PeerMessage_TakeOver:
 		r.takeOver = body.TakeOver

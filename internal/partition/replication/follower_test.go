@@ -1,11 +1,10 @@
-package partition
+package replication
 
 import (
 	"slices"
 	"testing"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
@@ -22,12 +21,12 @@ const (
 
 // testSource is a leader with one follower. The follower applies what it acknowledges.
 type testSource struct {
-	*follower
-	replication replication
-	window      *sendWindow
-	log         logBounds
-	baseIndex   uint64
-	policy      sendPolicy
+	*Follower
+	replicator Replicator
+	window     *sendWindow
+	log        LogBounds
+	baseIndex  uint64
+	policy     SendPolicy
 
 	isUrgent, isReading bool
 	// receivedIndex is the end of the follower's log, and appends are in transit to it.
@@ -40,9 +39,9 @@ type testAppend struct{ previousIndex, lastIndex uint64 }
 
 // newTestSource returns a leader whose follower has acknowledged the log's only entry.
 func newTestSource(window *sendWindow) *testSource {
-	s := &testSource{window: window, log: logBounds{commitIndex: 1, lastIndex: 1}, receivedIndex: 1}
-	s.replication.source = s
-	s.follower = s.replication.getFollower(testFollowerID)
+	s := &testSource{window: window, log: LogBounds{CommitIndex: 1, LastIndex: 1}, receivedIndex: 1}
+	s.replicator = NewReplicator(s, s, &Windows{windowsByNodeID: map[uint64]*sendWindow{testFollowerID: window}}, func() {})
+	s.Follower = s.replicator.GetFollower(testFollowerID)
 	s.runTurn()
 	s.deliverAppends()
 	return s
@@ -51,58 +50,57 @@ func newTestSource(window *sendWindow) *testSource {
 // newLaggingSource returns a leader that has committed entryCount entries without its follower.
 func newLaggingSource(window *sendWindow, entryCount uint64) *testSource {
 	s := newTestSource(window)
-	s.log.lastIndex += entryCount
-	s.log.commitIndex = s.log.lastIndex
+	s.log.LastIndex += entryCount
+	s.log.CommitIndex = s.log.LastIndex
 	return s
 }
 
 func newTestWindow() *sendWindow { return newSendWindow(testMinLimit, testMaxLimit) }
 
-func (s *testSource) getLogBounds() logBounds          { return s.log }
-func (s *testSource) getRetainedBase() uint64          { return s.baseIndex }
-func (s *testSource) getSendWindow(uint64) *sendWindow { return s.window }
-func (s *testSource) getSendPolicy(uint64) sendPolicy  { return s.policy }
-func (s *testSource) isAwaited(uint64) bool            { return s.isUrgent }
-func (s *testSource) sendHeartbeats()                  { s.heartbeatCount++ }
-func (s *testSource) offerSnapshot(uint64) bool        { s.offerCount++; return true }
-func (s *testSource) markDirty()                       {}
+func (s *testSource) GetLogBounds() LogBounds         { return s.log }
+func (s *testSource) GetRetainedBase() uint64         { return s.baseIndex }
+func (s *testSource) GetSendPolicy(uint64) SendPolicy { return s.policy }
+func (s *testSource) IsAwaited(uint64) bool           { return s.isUrgent }
+func (s *testSource) SendHeartbeats()                 { s.heartbeatCount++ }
+func (s *testSource) OfferSnapshot(uint64) bool       { s.offerCount++; return true }
 
-// getRetainedTerm begins a term every ten entries.
-func (s *testSource) getRetainedTerm(index uint64) uint64 {
-	if index < s.baseIndex || index > s.log.lastIndex {
+// GetRetainedTerm begins a term every ten entries.
+func (s *testSource) GetRetainedTerm(index uint64) uint64 {
+	if index < s.baseIndex || index > s.log.LastIndex {
 		return 0
 	}
 	return 1 + index/10
 }
 
-func (s *testSource) readEntries(firstIndex uint64, maxBytes int) []*pb.Entry {
+func (s *testSource) ReadEntries(firstIndex uint64, maxBytes int) []*raftlog.Entry {
 	if s.isReading {
 		return nil
 	}
-	entry := &pb.Entry{Data: make([]byte, testEntryBytes-raftlog.EntryOverheadBytes)}
-	return raftlog.LimitEntries(slices.Repeat([]*pb.Entry{entry}, int(s.log.lastIndex+1-firstIndex)), maxBytes)
+	entry := &raftlog.Entry{Data: make([]byte, testEntryBytes-raftlog.EntryOverheadBytes)}
+	return raftlog.LimitEntries(slices.Repeat([]*raftlog.Entry{entry}, int(s.log.LastIndex+1-firstIndex)), maxBytes)
 }
 
-func (s *testSource) sendAppend(_, previousIndex uint64, entries []*pb.Entry) {
+func (s *testSource) SendAppend(_, previousIndex uint64, entries []*raftlog.Entry) {
 	s.appends = append(s.appends, testAppend{previousIndex, previousIndex + uint64(len(entries))})
 	s.sentEntryCount += len(entries)
 }
 
-func (s *testSource) runTurn() { s.sendAppends(s.log, false) }
+func (s *testSource) runTurn() { s.SendAppends(s.log, false) }
 
-func (s *testSource) respond(response *pb.Message, appliedIndex uint64) {
-	s.handleResponse(response, appliedIndex, s.log.now)
+func (s *testSource) respond(response Response, appliedIndex uint64) {
+	response.AppliedIndex = appliedIndex
+	s.HandleResponse(response, s.log.Now)
 	s.runTurn()
 }
 
 func (s *testSource) answerHeartbeat() {
-	s.respond(&pb.Message{Type: pb.MsgHeartbeatResp.Enum()}, s.receivedIndex)
+	s.respond(Response{IsHeartbeat: true}, s.receivedIndex)
 }
 
 func (s *testSource) deliverAppend(sent testAppend) {
-	response := &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(sent.lastIndex)}
+	response := Response{Index: sent.lastIndex}
 	if sent.previousIndex > s.receivedIndex {
-		response.Reject, response.Index, response.RejectHint = new(true), new(sent.previousIndex), new(s.receivedIndex)
+		response = Response{IsRejected: true, Index: sent.previousIndex, HintIndex: s.receivedIndex}
 	} else {
 		s.receivedIndex = max(s.receivedIndex, sent.lastIndex)
 	}
@@ -112,7 +110,7 @@ func (s *testSource) deliverAppend(sent testAppend) {
 // deliverAppends takes one round trip.
 func (s *testSource) deliverAppends() {
 	appends := s.appends
-	s.appends, s.log.now = nil, s.log.now+testRoundTrip
+	s.appends, s.log.Now = nil, s.log.Now+testRoundTrip
 	for _, sent := range appends {
 		s.deliverAppend(sent)
 	}
@@ -128,12 +126,12 @@ func requireCount(t *testing.T, name string, actual, expected int) {
 func TestRepliesQueuedDuringPauseRepeatNoEntry(t *testing.T) {
 	s := newTestSource(newTestWindow())
 	for range 10 {
-		s.log.lastIndex++
+		s.log.LastIndex++
 		s.runTurn()
 	}
-	s.policy, s.log.lastIndex, s.log.commitIndex = policyUnreachable, 21, 21
+	s.policy, s.log.LastIndex, s.log.CommitIndex = PolicyUnreachable, 21, 21
 	s.runTurn()
-	s.policy = policyOpen
+	s.policy = PolicyOpen
 	for range 100 {
 		s.answerHeartbeat()
 	}
@@ -148,7 +146,7 @@ func TestRepliesQueuedDuringPauseRepeatNoEntry(t *testing.T) {
 func TestLostAppendRepeatsItsSuccessorsOnce(t *testing.T) {
 	s := newTestSource(newTestWindow())
 	for range 10 {
-		s.log.lastIndex++
+		s.log.LastIndex++
 		s.runTurn()
 	}
 	for s.appends = s.appends[1:]; len(s.appends) > 0; {
@@ -173,7 +171,7 @@ func TestCatchUpYieldsToLiveAndUrgentAppends(t *testing.T) {
 	live, first := newTestSource(window), newLaggingSource(window, testBacklogSize)
 	background, urgent := newLaggingSource(window, testBacklogSize), newLaggingSource(window, testBacklogSize)
 	urgent.isUrgent = true
-	live.log.lastIndex += testBacklogSize
+	live.log.LastIndex += testBacklogSize
 	sources := []*testSource{first, background, urgent, live}
 	runTurns := func() {
 		for _, s := range sources {
@@ -185,13 +183,13 @@ func TestCatchUpYieldsToLiveAndUrgentAppends(t *testing.T) {
 	first.deliverAppends()
 	runTurns()
 	requireCount(t, "the catch-up bytes while a live append waits", window.catchUpBytes, 0)
-	live.replication.close()
+	live.replicator.Close()
 	runTurns()
 	requireCount(t, "the urgent sentEntryCount", urgent.sentEntryCount, testMinLimit/testEntryBytes)
 	urgent.deliverAppends()
 	runTurns()
 	requireCount(t, "the background sentEntryCount", background.sentEntryCount, 0)
-	urgent.replication.close()
+	urgent.replicator.Close()
 	background.runTurn()
 	requireCount(t, "the background sentEntryCount after the urgent catch-up", min(background.sentEntryCount, 1), 1)
 }
@@ -204,13 +202,13 @@ func TestCatchUpLimitFollowsReceiverDelay(t *testing.T) {
 	}
 	requireCount(t, "the limit of a fast receiver", s.window.catchUpLimit, testMaxLimit)
 	for range 20 {
-		s.log.now += 2 * targetQueueDelay
+		s.log.Now += 2 * targetQueueDelay
 		s.deliverAppends()
 	}
 	requireCount(t, "the limit of a slow receiver", s.window.catchUpLimit, testMinLimit)
 	s.window.senderDelay = targetQueueDelay
 	for range 20 {
-		s.log.now += 2 * targetQueueDelay
+		s.log.Now += 2 * targetQueueDelay
 		s.deliverAppends()
 	}
 	requireCount(t, "the limit of a busy sender", s.window.catchUpLimit, testMaxLimit)
@@ -220,7 +218,7 @@ func TestCatchUpWaitsForReceiverToApply(t *testing.T) {
 	s := newLaggingSource(newSendWindow(testMinLimit, testMinLimit), testBacklogSize)
 	for s.runTurn(); len(s.appends) > 0; s.appends = s.appends[1:] {
 		s.receivedIndex = s.appends[0].lastIndex
-		s.respond(&pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(s.receivedIndex)}, 1)
+		s.respond(Response{Index: s.receivedIndex}, 1)
 	}
 	requireCount(t, "sentEntryCount without an apply", s.sentEntryCount, testMinLimit/testEntryBytes+1)
 	requireCount(t, "heartbeatCount", s.heartbeatCount, 1)
@@ -234,8 +232,8 @@ func TestSilentReplicaReturnsItsCredit(t *testing.T) {
 	silent.runTurn()
 	waiting.runTurn()
 	requireCount(t, "sentEntryCount before creditTimeout", waiting.sentEntryCount, 0)
-	silent.log.now += creditTimeout
-	silent.tick(silent.log)
+	silent.log.Now += creditTimeout
+	silent.Tick(silent.log)
 	silent.runTurn()
 	waiting.runTurn()
 	requireCount(t, "sentEntryCount after creditTimeout", waiting.sentEntryCount, testMinLimit/testEntryBytes)
@@ -249,7 +247,7 @@ func TestSnapshotIsOfferedOnceAfterAnswer(t *testing.T) {
 	s.answerHeartbeat()
 	s.answerHeartbeat()
 	requireCount(t, "offerCount", s.offerCount, 1)
-	s.receivedIndex = s.log.lastIndex - 1
+	s.receivedIndex = s.log.LastIndex - 1
 	s.answerHeartbeat()
 	s.deliverAppends()
 	requireCount(t, "sentEntryCount after the snapshot", s.sentEntryCount, 1)
@@ -260,13 +258,13 @@ func TestFaultsLeakNoCredit(t *testing.T) {
 		window := newTestWindow()
 		sources := []*testSource{newTestSource(window), newTestSource(window), newTestSource(window)}
 		runTick := func(s *testSource) {
-			s.log.now += 4 * tickInterval
-			s.tick(s.log)
+			s.log.Now += 400 * time.Millisecond
+			s.Tick(s.log)
 		}
 		actions := map[string]func(*rapid.T){}
 		for name, action := range map[string]func(t *rapid.T, s *testSource){
-			"append": func(t *rapid.T, s *testSource) { s.log.lastIndex += rapid.Uint64Range(1, 100).Draw(t, "entryCount") },
-			"commit": func(_ *rapid.T, s *testSource) { s.log.commitIndex = s.log.lastIndex },
+			"append": func(t *rapid.T, s *testSource) { s.log.LastIndex += rapid.Uint64Range(1, 100).Draw(t, "entryCount") },
+			"commit": func(_ *rapid.T, s *testSource) { s.log.CommitIndex = s.log.LastIndex },
 			"tick":   func(_ *rapid.T, s *testSource) { runTick(s) },
 			"lose":   func(_ *rapid.T, s *testSource) { s.appends = s.appends[len(s.appends)/2:] },
 			"deliver": func(t *rapid.T, s *testSource) {
@@ -275,12 +273,12 @@ func TestFaultsLeakNoCredit(t *testing.T) {
 				}
 			},
 			"change": func(t *rapid.T, s *testSource) {
-				s.policy = sendPolicy(rapid.IntRange(int(policyOpen), int(policyUnreachable)).Draw(t, "policy"))
+				s.policy = SendPolicy(rapid.IntRange(int(PolicyOpen), int(PolicyUnreachable)).Draw(t, "policy"))
 				s.isUrgent, s.isReading = rapid.Bool().Draw(t, "isUrgent"), rapid.Bool().Draw(t, "isReading")
 			},
 			"replace follower": func(_ *rapid.T, s *testSource) {
-				s.replication.removeFollower(testFollowerID)
-				s.follower, s.appends = s.replication.getFollower(testFollowerID), nil
+				s.replicator.RemoveFollower(testFollowerID)
+				s.Follower, s.appends = s.replicator.GetFollower(testFollowerID), nil
 			},
 		} {
 			actions[name] = func(t *rapid.T) {
@@ -295,15 +293,15 @@ func TestFaultsLeakNoCredit(t *testing.T) {
 		t.Repeat(actions)
 		for range 300 {
 			for _, s := range sources {
-				s.policy, s.isReading, s.log.commitIndex = policyOpen, false, s.log.lastIndex
-				s.tick(s.log)
+				s.policy, s.isReading, s.log.CommitIndex = PolicyOpen, false, s.log.LastIndex
+				s.Tick(s.log)
 				s.runTurn()
 				s.deliverAppends()
 			}
 		}
 		for _, s := range sources {
-			if s.matchIndex != s.log.lastIndex || window.liveBytes != 0 || window.catchUpBytes != 0 || window.catchUpCount != 0 || window.ticketCounts != [appendClassCount]int{} {
-				t.Fatalf("matchIndex is %d and the window %+v, expected %d and no credit in use", s.matchIndex, window, s.log.lastIndex)
+			if s.matchIndex != s.log.LastIndex || window.liveBytes != 0 || window.catchUpBytes != 0 || window.catchUpCount != 0 || window.ticketCounts != [appendClassCount]int{} {
+				t.Fatalf("matchIndex is %d and the window %+v, expected %d and no credit in use", s.matchIndex, window, s.log.LastIndex)
 			}
 		}
 	})

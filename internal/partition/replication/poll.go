@@ -1,4 +1,4 @@
-package partition
+package replication
 
 import (
 	"time"
@@ -20,9 +20,9 @@ type followerPoll struct {
 	repeatCount int
 }
 
-// allowPoll reports whether a tick may poll the follower. pacer decides if the previous poll
+// AllowPoll reports whether a tick may poll the follower. pacer decides if the previous poll
 // is unanswered, or several have been answered without progress.
-func (f *follower) allowPoll(pacer *pacing.Pacer, now time.Duration) bool {
+func (f *Follower) AllowPoll(pacer *pacing.Pacer, now time.Duration) bool {
 	if f.matchIndex != f.poll.matchIndex || f.appliedIndex != f.poll.appliedIndex {
 		f.poll.repeatCount = 0
 	}
@@ -34,6 +34,6 @@ func (f *follower) allowPoll(pacer *pacing.Pacer, now time.Duration) bool {
 	return true
 }
 
-func (f *follower) recordPoll(now time.Duration) {
+func (f *Follower) recordPoll(now time.Duration) {
 	f.poll = followerPoll{now, f.responseCount, f.matchIndex, f.appliedIndex, f.poll.repeatCount + 1}
 }

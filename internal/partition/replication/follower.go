@@ -1,11 +1,9 @@
-package partition
+package replication
 
 import (
 	"slices"
 	"sort"
 	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 )
@@ -18,21 +16,22 @@ const commitDelayTicks = 5
 // until it answers a probe, so a replica that ignores appends cannot block its node's window.
 const creditTimeout = time.Second
 
-// follower sends a leader's log to one other replica, within the window of that node.
+// Follower sends a leader's log to one other replica, within the window of that node.
 //
 // A probe is an empty append after nextIndex-1. It travels behind all that was sent, so
 // only its rejection shows a loss, and no other reply causes an entry to be sent twice.
 //
 // Invariant: the window is charged for exactly the ticket and inFlight.
-type follower struct {
-	nodeID uint64
-	source replicationSource
+type Follower struct {
+	NodeID uint64
+	source Source
+	reader LogReader
 	window *sendWindow
 	ticket windowTicket
 
-	// matchIndex, appliedIndex and isMarked are the follower's last reports.
+	// matchIndex, appliedIndex and hasLostData are the follower's last reports.
 	matchIndex, appliedIndex uint64
-	isMarked                 bool
+	hasLostData              bool
 	responseCount            int
 	// dueApplyIndex is that of the last acknowledged append. The follower's applied index has
 	// been below it since overdueTime, if it is now.
@@ -45,20 +44,20 @@ type follower struct {
 	// isRecovering is set from a recovery probe until the next answer. The follower acknowledges nothing meanwhile.
 	isRecovering bool
 	poll         followerPoll
-	// linkCutTime is since when the follower has reported all replicas as healthy although the
+	// LinkCutTime is since when the follower has reported all replicas as healthy although the
 	// leader finds one dead, or 0.
-	linkCutTime time.Duration
+	LinkCutTime time.Duration
 
 	// nextIndex is the first entry to send. Invariant: matchIndex < nextIndex.
 	nextIndex uint64
 	// sentCommitIndex is the highest commit index that an append has conveyed.
 	sentCommitIndex uint64
-	// announcedIndex is the last replicatedIndex sent. The follower retains the entries above it.
+	// announcedIndex is the last ReplicatedIndex sent. The follower retains the entries above it.
 	announcedIndex uint64
 	inFlight       []sentAppend
 	// isProbing holds back entries until the follower has acknowledged nextIndex-1.
 	isProbing, isProbeDue bool
-	// hasResponded is set from a response until the next sendAppends.
+	// hasResponded is set from a response until the next SendAppends.
 	hasResponded       bool
 	isAwaitingSnapshot bool
 }
@@ -75,22 +74,33 @@ type sentAppend struct {
 	dueApplyIndex uint64
 }
 
-// restartProbing returns all credit, and finds the end of the follower's log again.
-func (f *follower) restartProbing() {
+// Response is a follower's answer to an append or a heartbeat.
+type Response struct {
+	IsHeartbeat, IsRejected bool
+	// Index is the last entry of an accepted append, or the one before a rejected append.
+	Index uint64
+	// HintIndex and HintTerm are the newest entry at which a rejecting follower may match.
+	HintIndex, HintTerm uint64
+	AppliedIndex        uint64
+	HasLostData         bool
+}
+
+// RestartProbing returns all credit, and finds the end of the follower's log again.
+func (f *Follower) RestartProbing() {
 	f.window.cancelTicket(&f.ticket)
 	f.releaseAppends(len(f.inFlight))
 	f.isProbing, f.isProbeDue, f.isAwaitingSnapshot = true, true, false
 }
 
-func (f *follower) releaseAppends(count int) {
+func (f *Follower) releaseAppends(count int) {
 	for _, sent := range f.inFlight[:count] {
 		f.window.releaseBytes(sent.class, sent.byteCount)
 	}
 	f.inFlight = slices.Delete(f.inFlight, 0, count)
 }
 
-// releaseAcknowledged returns the credit of the acknowledged appends up to maxApplyIndex.
-func (f *follower) releaseAcknowledged(maxApplyIndex uint64) {
+// releaseCredit returns the credit of the acknowledged appends up to maxApplyIndex.
+func (f *Follower) releaseCredit(maxApplyIndex uint64) {
 	count := 0
 	for count < len(f.inFlight) && f.inFlight[count].lastIndex <= f.matchIndex && f.inFlight[count].applyIndex <= maxApplyIndex {
 		count++
@@ -98,36 +108,38 @@ func (f *follower) releaseAcknowledged(maxApplyIndex uint64) {
 	f.releaseAppends(count)
 }
 
-// handleResponse processes an answer of the current term to an append or a heartbeat.
-func (f *follower) handleResponse(response *pb.Message, appliedIndex uint64, now time.Duration) {
+// ReleaseAcknowledged returns the credit of the acknowledged appends without waiting for their apply.
+func (f *Follower) ReleaseAcknowledged() { f.releaseCredit(f.matchIndex) }
+
+// HandleResponse processes an answer of the current term to an append or a heartbeat.
+func (f *Follower) HandleResponse(response Response, now time.Duration) {
+	appliedIndex := response.AppliedIndex
 	previousMatchIndex, previousAppliedIndex := f.matchIndex, f.appliedIndex
-	if !f.isApplyOverdue() {
+	if !f.IsApplyOverdue() {
 		f.overdueTime = now
 	}
-	f.appliedIndex, f.hasResponded, f.isRecovering = appliedIndex, true, false
+	f.appliedIndex, f.hasLostData, f.hasResponded, f.isRecovering = appliedIndex, response.HasLostData, true, false
 	f.responseCount++
 	switch {
-	case response.GetType() == pb.MsgHeartbeatResp:
+	case response.IsHeartbeat:
 		f.needsHeartbeat = false
-	case response.GetReject():
+	case response.IsRejected:
 		f.handleRejection(response)
 	default:
-		f.handleAcknowledgement(response.GetIndex(), now)
+		f.handleAcknowledgement(response.Index, now)
 	}
-	f.releaseAcknowledged(appliedIndex)
+	f.releaseCredit(appliedIndex)
 	// Without progress the next tick asks, so that duplicate answers cannot multiply.
 	if f.isApplying() && (f.matchIndex > previousMatchIndex || appliedIndex > previousAppliedIndex) {
 		f.needsHeartbeat = true
-		f.source.sendHeartbeats()
+		f.source.SendHeartbeats()
 	}
 }
 
 // isApplying reports whether credit waits for an applied index that no acknowledgement will report.
-func (f *follower) isApplying() bool { return len(f.inFlight) > 0 && f.matchIndex == f.nextIndex-1 }
+func (f *Follower) isApplying() bool { return len(f.inFlight) > 0 && f.matchIndex == f.nextIndex-1 }
 
-func (f *follower) isApplyOverdue() bool { return f.appliedIndex < f.dueApplyIndex }
-
-func (f *follower) handleAcknowledgement(index uint64, now time.Duration) {
+func (f *Follower) handleAcknowledgement(index uint64, now time.Duration) {
 	if index > f.matchIndex {
 		for _, sent := range f.inFlight {
 			if sent.lastIndex > index {
@@ -147,92 +159,92 @@ func (f *follower) handleAcknowledgement(index uint64, now time.Duration) {
 	}
 }
 
-func (f *follower) handleRejection(response *pb.Message) {
-	rejectedIndex := response.GetIndex()
+func (f *Follower) handleRejection(response Response) {
+	rejectedIndex := response.Index
 	if rejectedIndex <= f.matchIndex || rejectedIndex >= f.nextIndex || f.isProbing && rejectedIndex != f.nextIndex-1 {
 		return
 	}
-	commonIndex := f.findCommonIndex(min(response.GetRejectHint(), rejectedIndex-1), response.GetLogTerm())
+	commonIndex := f.findCommonIndex(min(response.HintIndex, rejectedIndex-1), response.HintTerm)
 	f.nextIndex = max(commonIndex, f.matchIndex) + 1
-	f.restartProbing()
+	f.RestartProbing()
 }
 
 // findCommonIndex returns the highest index at which the follower's log can match, given
 // that it has hintTerm at hintIndex.
-func (f *follower) findCommonIndex(hintIndex, hintTerm uint64) uint64 {
-	baseIndex := f.source.getRetainedBase()
-	if hintTerm == 0 || hintIndex < baseIndex || f.source.getRetainedTerm(hintIndex) <= hintTerm {
+func (f *Follower) findCommonIndex(hintIndex, hintTerm uint64) uint64 {
+	baseIndex := f.reader.GetRetainedBase()
+	if hintTerm == 0 || hintIndex < baseIndex || f.reader.GetRetainedTerm(hintIndex) <= hintTerm {
 		return hintIndex
 	}
-	count := sort.Search(int(hintIndex-baseIndex), func(offset int) bool { return f.source.getRetainedTerm(baseIndex+uint64(offset)) > hintTerm })
+	count := sort.Search(int(hintIndex-baseIndex), func(offset int) bool { return f.reader.GetRetainedTerm(baseIndex+uint64(offset)) > hintTerm })
 	return baseIndex + uint64(count) - 1
 }
 
-// isLive reports whether the follower has been sent all committed entries.
-func (f *follower) isLive(commitIndex uint64) bool { return !f.isProbing && f.nextIndex > commitIndex }
+// IsLive reports whether the follower has been sent all committed entries.
+func (f *Follower) IsLive(commitIndex uint64) bool { return !f.isProbing && f.nextIndex > commitIndex }
 
-// tick repairs lost messages. It reports false once the follower is unreachable or has
+// Tick repairs lost messages. It reports false once the follower is unreachable or has
 // applied the whole log; a partition whose followers all do so is silent.
-func (f *follower) tick(log logBounds) (isBusy bool) {
-	if f.source.getSendPolicy(f.nodeID) == policyUnreachable {
+func (f *Follower) Tick(log LogBounds) (isBusy bool) {
+	if f.source.GetSendPolicy(f.NodeID) == PolicyUnreachable {
 		f.needsHeartbeat = false
 		return false
 	}
-	if f.quietTickCount++; len(f.inFlight) > 0 && log.now-f.inFlight[0].sendTime >= creditTimeout {
-		f.restartProbing()
+	if f.quietTickCount++; len(f.inFlight) > 0 && log.Now-f.inFlight[0].sendTime >= creditTimeout {
+		f.RestartProbing()
 	}
-	lacksProgress := f.appliedIndex < log.lastIndex || f.announcedIndex < log.replicatedIndex
-	if f.isProbing || f.matchIndex < log.lastIndex && f.quietTickCount > 1 || lacksProgress && f.quietTickCount > commitDelayTicks {
+	lacksProgress := f.appliedIndex < log.LastIndex || f.announcedIndex < log.ReplicatedIndex
+	if f.isProbing || f.matchIndex < log.LastIndex && f.quietTickCount > 1 || lacksProgress && f.quietTickCount > commitDelayTicks {
 		f.needsHeartbeat, f.isProbeDue = true, true
 	}
-	f.needsHeartbeat = f.needsHeartbeat || f.isMarked || f.isApplying()
+	f.needsHeartbeat = f.needsHeartbeat || f.hasLostData || f.isApplying()
 	return f.needsHeartbeat || lacksProgress
 }
 
-// sendAppends sends the entries for which the window has credit, and any probe or
+// SendAppends sends the entries for which the window has credit, and any probe or
 // commit index that is due.
-func (f *follower) sendAppends(log logBounds, announcesCommit bool) {
-	policy, hasResponded := f.source.getSendPolicy(f.nodeID), f.hasResponded
+func (f *Follower) SendAppends(log LogBounds, announcesCommit bool) {
+	policy, hasResponded := f.source.GetSendPolicy(f.NodeID), f.hasResponded
 	f.hasResponded = false
 	switch {
-	case policy == policyUnreachable:
-		f.restartProbing()
+	case policy == PolicyUnreachable:
+		f.RestartProbing()
 		return
-	case policy == policyWithheld:
+	case policy == PolicyWithheld:
 		f.window.cancelTicket(&f.ticket)
 		return
-	case f.nextIndex <= f.source.getRetainedBase():
+	case f.nextIndex <= f.reader.GetRetainedBase():
 		if !f.isProbing {
-			f.restartProbing()
+			f.RestartProbing()
 		}
 		if !hasResponded {
 			return
 		}
 		// The follower may have installed a snapshot from an earlier leader.
-		if f.source.getRetainedTerm(f.appliedIndex) == 0 {
-			f.isAwaitingSnapshot = f.isAwaitingSnapshot || f.source.offerSnapshot(f.nodeID)
+		if f.reader.GetRetainedTerm(f.appliedIndex) == 0 {
+			f.isAwaitingSnapshot = f.isAwaitingSnapshot || f.source.OfferSnapshot(f.NodeID)
 			return
 		}
 		f.nextIndex = f.appliedIndex + 1
-		f.restartProbing()
+		f.RestartProbing()
 	}
 	// Only live entries are sent on the assumption that the follower has the log.
-	if !f.isProbing && f.responseCount == 0 && len(f.inFlight) == 0 && f.nextIndex <= log.commitIndex {
-		f.restartProbing()
+	if !f.isProbing && f.responseCount == 0 && len(f.inFlight) == 0 && f.nextIndex <= log.CommitIndex {
+		f.RestartProbing()
 	}
 	if !f.isProbing {
 		f.sendEntries(log)
 	}
-	if f.isProbeDue || announcesCommit && !f.isProbing && f.sentCommitIndex < min(log.commitIndex, f.nextIndex-1) {
+	if f.isProbeDue || announcesCommit && !f.isProbing && f.sentCommitIndex < min(log.CommitIndex, f.nextIndex-1) {
 		f.sendAppend(log, nil)
 	}
 }
 
-func (f *follower) sendEntries(log logBounds) {
-	for f.nextIndex <= log.lastIndex {
-		sent := sentAppend{class: classLive, dueApplyIndex: min(log.commitIndex, f.matchIndex)}
-		if f.nextIndex <= log.commitIndex {
-			if sent.class, sent.applyIndex = classBackground, f.sentCommitIndex; f.source.isAwaited(f.nodeID) {
+func (f *Follower) sendEntries(log LogBounds) {
+	for f.nextIndex <= log.LastIndex {
+		sent := sentAppend{class: classLive, dueApplyIndex: min(log.CommitIndex, f.matchIndex)}
+		if f.nextIndex <= log.CommitIndex {
+			if sent.class, sent.applyIndex = classBackground, f.sentCommitIndex; f.source.IsAwaited(f.NodeID) {
 				sent.class = classUrgent
 			}
 		}
@@ -240,12 +252,12 @@ func (f *follower) sendEntries(log logBounds) {
 		if maxBytes == 0 {
 			return
 		}
-		entries := f.source.readEntries(f.nextIndex, maxBytes)
+		entries := f.reader.ReadEntries(f.nextIndex, maxBytes)
 		if len(entries) == 0 {
 			return // The grant stays reserved until the read has ended.
 		}
 		f.sendAppend(log, entries)
-		sent.lastIndex, sent.sendTime = f.nextIndex-1, log.now
+		sent.lastIndex, sent.sendTime = f.nextIndex-1, log.Now
 		for _, entry := range entries {
 			sent.byteCount += len(entry.Data) + raftlog.EntryOverheadBytes
 		}
@@ -255,8 +267,8 @@ func (f *follower) sendEntries(log logBounds) {
 	f.window.cancelTicket(&f.ticket)
 }
 
-func (f *follower) sendAppend(log logBounds, entries []*pb.Entry) {
-	f.source.sendAppend(f.nodeID, f.nextIndex-1, entries)
+func (f *Follower) sendAppend(log LogBounds, entries []*raftlog.Entry) {
+	f.source.SendAppend(f.NodeID, f.nextIndex-1, entries)
 	f.nextIndex += uint64(len(entries))
-	f.sentCommitIndex, f.isProbeDue = min(log.commitIndex, f.nextIndex-1), false
+	f.sentCommitIndex, f.isProbeDue = min(log.CommitIndex, f.nextIndex-1), false
 }

@@ -1,4 +1,4 @@
-package partition
+package replication
 
 import (
 	"cmp"
@@ -35,6 +35,38 @@ const (
 	appendClassCount
 )
 
+// Windows holds the credit of one event loop for each other node.
+type Windows struct {
+	minCatchUpBytes, maxBytes int
+	windowsByNodeID           map[uint64]*sendWindow
+}
+
+// NewWindows returns windows of maxBytes for live appends. Those for catch-up vary between
+// minCatchUpBytes and maxBytes.
+func NewWindows(minCatchUpBytes, maxBytes int) *Windows {
+	return &Windows{minCatchUpBytes, maxBytes, make(map[uint64]*sendWindow)}
+}
+
+func (w *Windows) getWindow(nodeID uint64) *sendWindow {
+	if w.windowsByNodeID[nodeID] == nil {
+		w.windowsByNodeID[nodeID] = newSendWindow(w.minCatchUpBytes, w.maxBytes)
+	}
+	return w.windowsByNodeID[nodeID]
+}
+
+// GetBulkLimiter returns the limiter of nodeID.
+func (w *Windows) GetBulkLimiter(nodeID uint64) *BulkLimiter { return &w.getWindow(nodeID).bulkLimiter }
+
+// GetLiveBytes returns the credit of nodeID that live appends hold.
+func (w *Windows) GetLiveBytes(nodeID uint64) int { return w.getWindow(nodeID).liveBytes }
+
+// RecordQueueDelay takes the time for which the next response of nodeID has waited for the loop.
+func (w *Windows) RecordQueueDelay(nodeID uint64, delay time.Duration) {
+	if window := w.windowsByNodeID[nodeID]; window != nil {
+		window.senderDelay = delay
+	}
+}
+
 // sendWindow bounds the bytes of entries in flight from all leaders of one loop to one
 // node. Live appends have a fixed limit. Catch-up has its own, which follows the time
 // that the node takes to log and apply, and it pauses while a live append waits.
@@ -58,7 +90,7 @@ type sendWindow struct {
 	// against the receiver would starve the catch-up from a saturated leader.
 	senderDelay time.Duration
 
-	bulkLimiter bulkLimiter
+	bulkLimiter BulkLimiter
 }
 
 // windowTicket is one follower's request for credit.
@@ -180,7 +212,7 @@ func (w *sendWindow) observeAcknowledgement(sent sentAppend, now time.Duration) 
 	if sent.class == classLive {
 		return
 	}
-	w.bulkLimiter.recordCatchUp(sent.byteCount)
+	w.bulkLimiter.RecordCatchUp(sent.byteCount)
 	switch {
 	case delay > w.minDelays[1]+2*w.senderDelay+targetQueueDelay:
 		w.catchUpLimit = max(w.catchUpLimit-sent.byteCount/2, w.minCatchUpLimit)
