@@ -182,7 +182,7 @@ func (r *replica) handleCall(c *call) {
 
 // dispatchCall executes, parks or redirects an unanswered call.
 func (r *replica) dispatchCall(c *call) {
-	canElect := r.raft != nil && !r.isRemoved && r.isVoter() && r.canReachQuorum()
+	canElect := r.group.IsStarted() && !r.isRemoved && r.isVoter() && r.canReachQuorum()
 	switch {
 	case r.leader != nil && canElect && r.leader.canExecute(c.request):
 		c.parkTime, c.wasExecuted = 0, true

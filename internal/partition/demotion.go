@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
@@ -43,13 +41,13 @@ func (r *replica) describeLiveness() *peerpb.LivenessReport {
 func (r *replica) reportLivenessChange(previous liveness.View) {
 	isChanged := func(id uint64) bool { return r.worker.isDead(id) != previous[id].IsDead }
 	if r.leader == nil && r.isVoter() && r.hasMatchingReplica(isChanged) && r.hasHealthyLeader() {
-		r.sendHeartbeatResponse(r.leaderID)
+		r.sendHeartbeatResponse(r.group.GetLeaderID())
 	}
 }
 
 // sendHeartbeatResponse answers no particular heartbeat, and so confirms no leadership.
 func (r *replica) sendHeartbeatResponse(leaderID uint64) {
-	r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.worker.nodeID), To: new(leaderID), Term: new(r.log.Term)})
+	r.sendRaftMessage(r.group.NewHeartbeatResponse(leaderID))
 }
 
 // isDemotable reports whether the leader's own view calls for the demotion of voterID.
@@ -99,7 +97,7 @@ func (l *leader) demoteVoter(voterID uint64) {
 		return
 	}
 	l.worker.metrics.Increment(metrics.VotersDemoted)
-	l.proposeMembership(pb.ConfChangeAddLearnerNode, voterID, l.replica.descriptor.Leaving, nil)
+	l.proposeMembership(changeAddLearner, voterID, l.replica.descriptor.Leaving, nil)
 }
 
 // switchIfLinkIsCut makes sender the leader if it reaches all replicas, and this node does not.

@@ -104,10 +104,3 @@ func (l *leader) mustSpareDisk(voterID uint64) bool {
 func (w *worker) isDiskFull() bool {
 	return w.runtime.GetDiskState() != api.DiskState_DISK_STATE_NORMAL
 }
-
-// isRivalCandidate reports whether this node ranks its campaigns against those of a voter.
-// Full or degraded nodes rank themselves among each other, or they would all campaign at once.
-func (w *worker) isRivalCandidate(voterID uint64) bool {
-	peer, self := w.view[voterID], w.view[w.nodeID]
-	return peer.IsPreferredLeader() || peer.AcceptsLeaders() && self.IsDegraded || peer.IsHealthy() && !peer.IsDraining && self.IsDiskFull()
-}

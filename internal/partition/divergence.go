@@ -1,9 +1,8 @@
 package partition
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -58,28 +57,28 @@ func (r *replica) checkHistory(peerID uint64, history *logpb.History) bool {
 }
 
 // needsHistory is false between voters, which were compared in a recovery or before a promotion.
-func (r *replica) needsHistory(message *pb.Message) bool {
-	switch message.GetType() {
-	case pb.MsgApp, pb.MsgHeartbeat:
+func (r *replica) needsHistory(message consensus.Message) bool {
+	switch message.GetKind() {
+	case consensus.KindAppend, consensus.KindHeartbeat:
 		if r.leader != nil {
 			return !r.descriptor.HasVoter(message.GetTo()) || r.leader.getFollower(message.GetTo()).IsRecovering()
 		}
-	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+	case consensus.KindAppendResponse, consensus.KindHeartbeatResponse:
 		return !r.mark.omitsHistory
-	case pb.MsgPreVote, pb.MsgVote:
-		return !isTransferVote(message)
+	case consensus.KindPreVote, consensus.KindVote:
+		return !message.IsTransferVote()
 	}
 	return false
 }
 
 // checkRaftHistory is checkHistory for a Raft message. A leader that omits history may be a voter
 // only in a diverged log. A probe makes it send one.
-func (r *replica) checkRaftHistory(peerID uint64, message *pb.Message, history *logpb.History) bool {
+func (r *replica) checkRaftHistory(peerID uint64, message consensus.Message, history *logpb.History) bool {
 	// A resumed log starts at the term that equals its generation.
 	if !r.checkSenderGeneration(message.GetTerm() - message.GetTerm()%api.GenerationsPerResumption) {
 		return false
 	}
-	if kind := message.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && message.GetTerm() >= r.log.Term {
+	if kind := message.GetKind(); (kind == consensus.KindAppend || kind == consensus.KindHeartbeat) && message.GetTerm() >= r.log.Term {
 		sender := termLeader{message.GetTerm(), peerID}
 		isCompared := r.descriptor.HasVoter(peerID) || sender == r.mark.comparedLeader
 		if history == nil && !isCompared {

@@ -3,8 +3,7 @@ package partition
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
+	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
@@ -66,7 +65,7 @@ func (w *worker) getDrainStatus() DrainStatus {
 		handoff := w.drain.handoffsByPartitionID[r.id]
 		lastIndex := min(handoff.lastIndex, r.log.GetLastIndex())
 		switch {
-		case r.isCounted || r.role == raft.StateCandidate && r.canReachQuorum():
+		case r.isCounted || r.group.GetRole() == consensus.RoleCandidate && r.canReachQuorum():
 			status.LeaderCount++
 		case r.log.ReplicatedIndex < lastIndex && r.isVoter() && !slices.ContainsFunc(r.descriptor.ListReplicas(), isUnhealthy):
 			status.BacklogEntryCount += lastIndex - r.log.ReplicatedIndex

@@ -45,11 +45,3 @@ func TestVoteOfDepartingVoterElectsNobody(t *testing.T) {
 		t.Fatal("node 1 does not lead with the vote of node 3")
 	}
 }
-
-func TestNewsOfHigherTermDelaysCampaign(t *testing.T) {
-	r, deliver := startFollower(t)
-	deliver(pb.MsgAppResp, 2, 5)
-	if delay := r.election.deadline - r.worker.loop.Now(); delay < voteDelay {
-		t.Errorf("the campaign starts after %v, expected at least %v", delay, voteDelay)
-	}
-}

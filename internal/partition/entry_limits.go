@@ -3,8 +3,6 @@ package partition
 import (
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -13,10 +11,6 @@ import (
 // maxUnappliedBytes is the size of a leader's unapplied entries at which further
 // proposals wait. It bounds one record of the node's log, and the entries of one turn.
 const maxUnappliedBytes = 32 << 20
-
-// maxFollowerApplyCount bounds the entries that a follower applies between two checks of
-// its meter. Their size does not bound what they read.
-const maxFollowerApplyCount = 32
 
 // deferOutput reports whether a follower has read a step's bytes in this turn. It then
 // continues in the next one. A replica also waits for the rows of its latest entries.
@@ -49,7 +43,7 @@ func (l *leader) submitBatch() {
 	if count == 0 {
 		return
 	}
-	_ = l.replica.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(l.worker.nodeID), Entries: l.unsubmitted[:count:count]})
+	l.replica.group.ProposeBatch(l.unsubmitted[:count:count])
 	if l.submitTime = l.worker.loop.Now(); count < len(l.unsubmitted) {
 		l.unsubmitted, l.encoded = slices.Clone(l.unsubmitted[count:]), nil
 		return
@@ -64,15 +58,15 @@ func (l *leader) submitBatch() {
 // restarted voter may refuse its vote to a shorter log.
 func (r *replica) eraseUnsendableEntries() {
 	entries := r.log.ListAfter(r.log.Commit)
-	first := slices.IndexFunc(entries, func(entry *pb.Entry) bool { return len(entry.Data) > api.MaxPeerMessageBytes })
-	isConfiguration := func(entry *pb.Entry) bool { return raftlog.IsConfiguration(entry) }
+	first := slices.IndexFunc(entries, func(entry *raftlog.Entry) bool { return len(entry.Data) > api.MaxPeerMessageBytes })
+	isConfiguration := func(entry *raftlog.Entry) bool { return raftlog.IsConfiguration(entry) }
 	// A sole voter commits without sending.
 	if first < 0 || len(r.descriptor.Voters) == 1 || len(r.descriptor.Voters) == 2 && slices.ContainsFunc(entries[:first], isConfiguration) {
 		return
 	}
-	var erased []*pb.Entry
+	var erased []*raftlog.Entry
 	for _, entry := range entries[first:] {
-		erased = append(erased, &pb.Entry{Index: entry.Index, Term: entry.Term})
+		erased = append(erased, &raftlog.Entry{Index: entry.Index, Term: entry.Term})
 	}
 	r.log.AppendEntries(erased)
 	r.writeRecord(erased)

@@ -2,14 +2,12 @@ package partition
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -45,7 +43,7 @@ type leader struct {
 	isFailover   bool
 
 	// unsubmitted holds the latest proposals, which reach Raft as one batch.
-	unsubmitted []*pb.Entry
+	unsubmitted []*raftlog.Entry
 	// encoded holds their commands. Raft copies them, so it returns to worker.spareBuffers.
 	encoded []byte
 	// submitTime is when Raft received the previous batch.
@@ -94,7 +92,6 @@ type confirmation struct {
 
 func newLeader(r *replica) *leader {
 	r.worker.activateReplica(r)
-	r.takeOver = nil
 	l := &leader{replica: r, worker: r.worker, session: 1, consumptionTime: r.worker.loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
 	l.replicator = replication.NewReplicator(l, r.log, r.worker.sendWindows, r.markDirty)
 	l.switcher = switcher{switchScheduler: &r.worker.switches, source: l}
@@ -106,7 +103,7 @@ func newLeader(r *replica) *leader {
 
 // takeOver starts serving, after the term's first entry has consumed any handoff.
 func (l *leader) takeOver(handoff [][]byte) {
-	l.takeoverTime, l.isFailover = l.worker.loop.Now(), handoff == nil && l.replica.election.failoverTerm == l.replica.log.Term
+	l.takeoverTime, l.isFailover = l.worker.loop.Now(), handoff == nil && l.replica.election.IsFailoverTerm()
 	if l.recordTakeover(handoff != nil); handoff == nil {
 		l.replica.closeStandby()
 	}
@@ -239,16 +236,16 @@ func (l *leader) Propose(command *logpb.Command, applied func(storage.Effects)) 
 	l.proposeEntry(l.encodeCommand(command), proposal{command: command, applied: applied})
 }
 
-func (l *leader) encodeCommand(command *logpb.Command) *pb.Entry {
+func (l *leader) encodeCommand(command *logpb.Command) *raftlog.Entry {
 	if l.encoded == nil {
 		l.encoded = l.worker.acquireBuffer()
 	}
 	start := len(l.encoded)
 	l.encoded = api.MustAppend(l.encoded, command)
-	return &pb.Entry{Data: l.encoded[start:]}
+	return &raftlog.Entry{Data: l.encoded[start:]}
 }
 
-func (l *leader) proposeEntry(entry *pb.Entry, pending proposal) {
+func (l *leader) proposeEntry(entry *raftlog.Entry, pending proposal) {
 	l.unsubmitted = append(l.unsubmitted, entry)
 	pending.time = l.worker.loop.Now()
 	l.proposals = append(l.proposals, pending)
@@ -308,7 +305,7 @@ func (l *leader) submitProposals() {
 		l.needsRound = false
 		l.lastRound++
 		l.requestHeartbeats()
-		l.replica.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.lastRound))
+		l.replica.group.ConfirmLeadership(l.lastRound)
 	}
 }
 
@@ -319,8 +316,8 @@ func (l *leader) ConfirmLeadership(confirmed func()) {
 	l.replica.markDirty()
 }
 
-func (l *leader) handleConfirmation(encodedRound []byte) {
-	for round := binary.BigEndian.Uint64(encodedRound); len(l.confirmations) > 0 && l.confirmations[0].round <= round; {
+func (l *leader) handleConfirmation(round uint64) {
+	for len(l.confirmations) > 0 && l.confirmations[0].round <= round {
 		confirmed := l.confirmations[0].confirmed
 		l.confirmations[0], l.confirmations = confirmation{}, l.confirmations[1:]
 		confirmed()

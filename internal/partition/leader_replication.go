@@ -3,11 +3,9 @@ package partition
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -30,15 +28,6 @@ func (l *leader) visitFollowers(visit func(*replication.Follower)) {
 func (l *leader) dropFollower(nodeID uint64) {
 	l.replica.outgoing.CloseTransfer(nodeID)
 	l.replicator.RemoveFollower(nodeID)
-}
-
-func (l *leader) getProgress(nodeID uint64) (progress tracker.Progress) {
-	l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, found tracker.Progress) {
-		if id == nodeID {
-			progress = found
-		}
-	})
-	return progress
 }
 
 func (l *leader) GetLogBounds() replication.LogBounds {
@@ -66,39 +55,28 @@ func (l *leader) IsAwaited(nodeID uint64) bool {
 	return l.switcher.isTarget(nodeID) || l.replica.descriptor.HasVoter(nodeID) && !l.replica.descriptor.HasQuorum(isCurrent)
 }
 
-func (l *leader) SendAppend(nodeID, previousIndex uint64, entries []*pb.Entry) {
-	fields := &struct {
-		message                          pb.Message
-		kind                             pb.MessageType
-		from, to, term                   uint64
-		index, previousTerm, commitIndex uint64
-	}{
-		kind: pb.MsgApp, from: l.worker.nodeID, to: nodeID, term: l.replica.log.Term,
-		index: previousIndex, previousTerm: l.replica.log.GetRetainedTerm(previousIndex), commitIndex: l.replica.log.Commit,
-	}
-	message := &fields.message
-	message.Type, message.From, message.To, message.Term = &fields.kind, &fields.from, &fields.to, &fields.term
-	message.Index, message.LogTerm, message.Commit, message.Entries = &fields.index, &fields.previousTerm, &fields.commitIndex, entries
-	l.replica.sendRaftMessage(message)
+func (l *leader) SendAppend(nodeID, previousIndex uint64, entries []*raftlog.Entry) {
+	l.replica.sendRaftMessage(l.replica.group.NewAppend(nodeID, previousIndex, entries))
 }
 
 // observeResponse reports whether Raft needs response too.
-func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *peerpb.RaftMessage) (isForRaft bool) {
+func (l *leader) observeResponse(nodeID uint64, response consensus.Message, envelope *peerpb.RaftMessage) (isForRaft bool) {
 	// The last acknowledgements of a removed replica must not count for a later,
 	// empty one on the same node.
 	if !l.replica.descriptor.HasReplica(nodeID) {
 		return false
 	}
 	f := l.getFollower(nodeID)
-	if response.GetReject() {
+	if response.IsRejection() {
 		// Recovery protects only the acknowledgements that Raft has counted. Those of a
 		// departing voter are not, so its disk may have lost them unnoticed.
-		f.LimitMatchIndex(l.getProgress(nodeID).Match)
+		f.LimitMatchIndex(l.replica.group.GetMatchIndex(nodeID))
 	}
 	previousMatchIndex := f.GetMatchIndex()
+	hintIndex, hintTerm := response.GetRejectionHint()
 	f.HandleResponse(replication.Response{
-		IsHeartbeat: response.GetType() == pb.MsgHeartbeatResp, IsRejected: response.GetReject(), Index: response.GetIndex(),
-		HintIndex: response.GetRejectHint(), HintTerm: response.GetLogTerm(), AppliedIndex: envelope.ProgressIndex, HasLostData: envelope.Marked,
+		IsHeartbeat: response.GetKind() == consensus.KindHeartbeatResponse, IsRejected: response.IsRejection(), Index: response.GetAnsweredIndex(),
+		HintIndex: hintIndex, HintTerm: hintTerm, AppliedIndex: envelope.ProgressIndex, HasLostData: envelope.Marked,
 	}, l.worker.loop.Now())
 	if l.isBackloggedVoter(nodeID) {
 		// It applies more than it reports. Without credit it could fall behind the retained log,
@@ -114,10 +92,10 @@ func (l *leader) observeResponse(nodeID uint64, response *pb.Message, envelope *
 	} else if !isVoter && l.canChangeMembership() {
 		// The term may end, or another voter fail, before the next tick.
 		l.promoteIfReady(nodeID)
-	} else if isVoter && response.GetType() == pb.MsgHeartbeatResp {
+	} else if isVoter && response.GetKind() == consensus.KindHeartbeatResponse {
 		l.handleLivenessReport(f, envelope.Liveness)
 	}
-	return !response.GetReject()
+	return !response.IsRejection()
 }
 
 // sendAppends requires that the log holds all of Raft's entries.
@@ -151,9 +129,7 @@ func (l *leader) shouldSendHeartbeat(nodeID uint64) bool {
 }
 
 func (l *leader) SendHeartbeats() {
-	if l.replica.raft.BasicStatus().RaftState == raft.StateLeader {
-		l.replica.raft.Tick()
-	}
+	l.replica.group.SendHeartbeats()
 	l.replica.markDirty()
 	l.worker.activateReplica(l.replica)
 }

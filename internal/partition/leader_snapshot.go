@@ -1,9 +1,6 @@
 package partition
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
 )
@@ -53,11 +50,10 @@ func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
 func (l *leader) startOutgoingSnapshot(nodeID uint64) {
 	w, r, limiter := l.worker, l.replica, l.worker.sendWindows.GetBulkLimiter(nodeID)
 	w.store.Flush()
-	message := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(w.nodeID), To: new(nodeID), Term: new(l.replica.log.Term)}
-	message.Snapshot, _ = raftStorage{r}.Snapshot()
+	message, _ := r.group.NewSnapshotMessage(nodeID).Encode()
 	r.outgoing.StartTransfer(raftsnapshot.Offer{
 		ToNodeID: nodeID, ToIncarnation: w.view[nodeID].Incarnation, Index: r.getAppliedIndex(), Partition: r.descriptor,
-		Message: api.MustMarshal(message), RecordChunk: limiter.RecordCatchUp,
+		Message: message, RecordChunk: limiter.RecordCatchUp,
 	})
 	w.activateReplica(r)
 }

@@ -1,11 +1,8 @@
 package partition
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
@@ -30,7 +27,7 @@ func (l *leader) countLeaders() map[uint64]int {
 		if r.leader != nil && r.leader.switcher.isActive() {
 			counts[r.leader.switcher.attempt.targetID]++
 		} else {
-			counts[r.leaderID]++
+			counts[r.group.GetLeaderID()]++
 		}
 	}
 	return counts
@@ -58,7 +55,7 @@ func (l *leader) proposeHandoff(chunk *logpb.HandoffChunk) {
 	if cap(encoded) <= maxSpareBufferBytes {
 		*buffer = chunkBuffer{encoded, l}
 	}
-	l.proposeEntry(&pb.Entry{Data: encoded}, proposal{})
+	l.proposeEntry(&raftlog.Entry{Data: encoded}, proposal{})
 	l.replica.trackChunk(chunk, l.getLastProposedIndex(), true)
 	if chunk.Seal && l.switcher.hasPurpose(purposeTransfer) {
 		l.keepSealedContexts()
@@ -84,13 +81,10 @@ func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 
 func (l *leader) forceElection() { l.campaignFromTerm(l.replica.log.Term + 1) }
 
-// campaignFromTerm steps down and campaigns. Raft has no call for stepping down, so
-// the leader is shown a message from term, which must exceed its own.
+// campaignFromTerm steps down and campaigns. term must exceed the current one.
 func (l *leader) campaignFromTerm(term uint64) {
-	l.replica.expectLeader(l.worker.nodeID)
-	l.replica.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(l.worker.nodeID), Term: new(term)})
-	l.worker.metrics.Increment(metrics.Campaigns)
-	_ = l.replica.raft.Campaign()
+	l.replica.election.StepDownAndCampaign(term)
+	l.replica.markDirty()
 }
 
 func (l *leader) dispatchParked() { l.replica.dispatchParked() }

@@ -111,7 +111,7 @@ func (r *replica) observeRaftSender(nodeID uint64, isMarked bool) {
 // listLostVoters returns the marked voters that keep the partition from serving, or nil.
 func (r *replica) listLostVoters() []uint64 {
 	switch {
-	case r.raft == nil:
+	case !r.group.IsStarted():
 		return r.recovery.lostVoters
 	case r.mark.reportedVoters != nil && r.worker.loop.Now() < r.mark.reportDeadline:
 		return r.mark.reportedVoters
@@ -128,7 +128,7 @@ func (r *replica) describeLoss() string {
 	if r.hasDiverged() {
 		return fmt.Sprintf("some of nodes %v have lost their data and served from old disks, so the replicas hold different commits: run \"handoffdb partition recover\"", voterIDs)
 	}
-	if r.raft != nil {
+	if r.group.IsStarted() {
 		// A build of format version 3 sends no description.
 		return cmp.Or(r.mark.reportedDescription, describeLostVoters(voterIDs, nil))
 	}

@@ -3,12 +3,12 @@ package partition
 import (
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -37,7 +37,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	isBusy = l.requestLivenessReports() || isBusy
 	// Removing the source ends the move even if another replica is lost too, so that the next move can begin.
 	if slices.Contains(partition.Learners, partition.Leaving) && l.isUnusableLearner(partition.Leaving) {
-		l.proposeMembership(pb.ConfChangeRemoveNode, partition.Leaving, 0, nil)
+		l.proposeMembership(changeRemove, partition.Leaving, 0, nil)
 		return true
 	}
 	// A move is complete when the replicas that stay are all healthy voters that have caught up.
@@ -64,9 +64,9 @@ func (l *leader) dropLeavingReplica() {
 	case sourceID == l.worker.nodeID:
 		l.switcher.switchToOtherVoter()
 	case l.replica.descriptor.IsJoint():
-		l.proposeMembership(pb.ConfChangeAddLearnerNode, sourceID, sourceID, nil)
+		l.proposeMembership(changeAddLearner, sourceID, sourceID, nil)
 	default:
-		l.proposeMembership(pb.ConfChangeRemoveNode, sourceID, 0, nil)
+		l.proposeMembership(changeRemove, sourceID, 0, nil)
 	}
 }
 
@@ -91,44 +91,52 @@ func (l *leader) promoteIfReady(learnerID uint64) (isProposed bool) {
 		return false
 	}
 	l.worker.metrics.Increment(metrics.LearnersPromoted)
-	l.proposeMembership(pb.ConfChangeAddNode, learnerID, l.replica.descriptor.Leaving, nil)
+	l.proposeMembership(changePromote, learnerID, l.replica.descriptor.Leaving, nil)
 	if !hasCaughtUp {
 		l.addLaggingVoter(learnerID)
 	}
 	return true
 }
 
+type changeKind int
+
+const (
+	changePromote changeKind = iota
+	// changeAddLearner also demotes a voter.
+	changeAddLearner
+	changeRemove
+	changeSetLeaving
+)
+
 // proposeMembership logs a change of one member, and answers c, if any, after it.
-func (l *leader) proposeMembership(kind pb.ConfChangeType, nodeID, leaving uint64, c *call) {
+func (l *leader) proposeMembership(kind changeKind, nodeID, leaving uint64, c *call) {
 	next := proto.CloneOf(l.replica.descriptor)
 	next.Generation++
 	next.Leaving, next.ChangeGeneration, next.ChangeTerm = leaving, next.Generation, l.replica.log.Term
-	if kind != pb.ConfChangeUpdateNode {
+	if kind != changeSetLeaving {
 		isChanged := func(id uint64) bool { return id == nodeID }
 		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, isChanged), slices.DeleteFunc(next.Learners, isChanged)
 		next.Demoted = slices.DeleteFunc(next.Demoted, isChanged)
 	}
 	switch kind {
-	case pb.ConfChangeAddNode:
+	case changePromote:
 		next.Voters = append(next.Voters, nodeID)
 		slices.Sort(next.Voters)
-	case pb.ConfChangeAddLearnerNode:
+	case changeAddLearner:
 		next.Learners = append(next.Learners, nodeID)
 		slices.Sort(next.Learners)
 		if l.replica.descriptor.HasVoter(nodeID) {
 			next.Demoted = append(next.Demoted, nodeID)
 		}
 	}
-	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(nodeID)}}}
 	if l.replica.descriptor.IsJoint() {
-		leaveJointQuorum(next, change)
-	} else if kind == pb.ConfChangeAddNode && l.needsJointQuorum(nodeID) {
-		enterJointQuorum(next, change, nodeID)
+		next.Incoming = 0
+	} else if kind == changePromote && l.needsJointQuorum(nodeID) {
+		next.Incoming = nodeID
 	}
-	change.Context = api.MustMarshal(next)
 	l.isChangingMembership, l.announcesCommit = true, true
 	l.excludedID = l.replica.findDepartingVoter(next)
-	l.proposeEntry(&pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}, proposal{applied: func(storage.Effects) {
+	l.proposeEntry(consensus.NewChangeEntry(l.replica.descriptor, next, nodeID), proposal{applied: func(storage.Effects) {
 		l.isChangingMembership = false
 		if c != nil {
 			l.respondWithRoute(c)
@@ -150,8 +158,8 @@ func (r *replica) findDepartingVoter(pending ...*api.Descriptor) uint64 {
 	return 0
 }
 
-func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
-	r.raft.ApplyConfChange(change)
+func (r *replica) applyMembershipChange(change *consensus.Change) {
+	r.group.ApplyChange(change)
 	// Without the commit index in the log, a restart would wait for a voter that this
 	// change has excluded.
 	r.writeRecord(nil)
@@ -161,11 +169,9 @@ func (r *replica) applyMembershipChange(change *pb.ConfChangeV2) {
 	}
 	r.leader.excludedID = r.findDepartingVoter(r.listPendingDescriptors()...)
 	// An earlier leader may have proposed the removal.
-	for _, single := range change.Changes {
-		if single.GetType() == pb.ConfChangeRemoveNode {
-			r.leader.dropFollower(single.GetNodeId())
-			r.send(single.GetNodeId(), env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Partition{Partition: r.descriptor}})
-		}
+	if removedID := change.GetRemovedID(); removedID != 0 {
+		r.leader.dropFollower(removedID)
+		r.send(removedID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Partition{Partition: r.descriptor}})
 	}
 }
 
@@ -199,7 +205,7 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 		refuseCall(c, "partition %d is changing its leader, range or replicas", l.replica.id)
 	case partition.Leaving == to:
 		// This reverses a move, or lets another replica leave in its place.
-		l.proposeMembership(pb.ConfChangeUpdateNode, from, from, c)
+		l.proposeMembership(changeSetLeaving, from, from, c)
 	case partition.Leaving != 0:
 		refuseCall(c, "partition %d is already moving its replica from node %d", l.replica.id, partition.Leaving)
 	case partition.HasReplica(to):
@@ -209,6 +215,6 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 	case !l.replica.canAddReplica(to):
 		refuseCall(c, "node %d is the only voter of partition %d: restart it with a --join that lists %s", l.worker.nodeID, l.replica.id, l.worker.directory.GetNode(to).GetAddress())
 	default:
-		l.proposeMembership(pb.ConfChangeAddLearnerNode, to, from, c)
+		l.proposeMembership(changeAddLearner, to, from, c)
 	}
 }

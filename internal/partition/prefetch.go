@@ -1,8 +1,6 @@
 package partition
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
@@ -73,7 +71,7 @@ func (w *worker) probeRequest(request *api.Request) {
 // additions, and under a pin those of all writes, for their undo records. deferOutput holds
 // the replica back meanwhile. A leader has read the rows of its additions already. If the entries
 // read more than a step, the rows of the large ones stay in memory until they are applied.
-func (r *replica) prefetchEntries(entries []*pb.Entry) {
+func (r *replica) prefetchEntries(entries []*raftlog.Entry) {
 	if len(entries) == 0 || r.state == nil || r.isPaused() {
 		return
 	}
@@ -94,7 +92,7 @@ func (r *replica) prefetchEntries(entries []*pb.Entry) {
 	}
 }
 
-func visitLoggedWrites(entry *pb.Entry, hasPin bool, visit func(key []byte, readsRow bool)) {
+func visitLoggedWrites(entry *raftlog.Entry, hasPin bool, visit func(key []byte, readsRow bool)) {
 	if !raftlog.IsConfiguration(entry) {
 		for kind, key := range logpb.ListLoggedWrites(entry.Data) {
 			visit(key, hasPin || kind == api.MutationKind_MUTATION_KIND_ADD)
@@ -102,7 +100,7 @@ func visitLoggedWrites(entry *pb.Entry, hasPin bool, visit func(key []byte, read
 	}
 }
 
-func (r *replica) loadLargeEntries(entries []*pb.Entry, hasPin bool) {
+func (r *replica) loadLargeEntries(entries []*raftlog.Entry, hasPin bool) {
 	var keys [][]byte
 	for _, entry := range entries {
 		previousCount := len(keys)

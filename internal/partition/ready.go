@@ -1,11 +1,9 @@
 package partition
 
 import (
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -14,25 +12,25 @@ import (
 
 // isPaused reports whether the replica ignores Raft input and output.
 func (r *replica) isPaused() bool {
-	return r.raft == nil || r.isRemoved || r.incoming.IsInstalling()
+	return !r.group.IsStarted() || r.isRemoved || r.incoming.IsInstalling()
 }
 
-func (r *replica) step(message *pb.Message) {
-	if r.leader != nil && message.GetFrom() == r.leader.excludedID && message.GetType() == pb.MsgAppResp && message.GetTerm() == r.log.Term {
+func (r *replica) step(message consensus.Message) {
+	if r.leader != nil && message.GetFrom() == r.leader.excludedID && message.GetKind() == consensus.KindAppendResponse && message.GetTerm() == r.log.Term {
 		return
 	}
 	// Recovery does not ask a voter whose demotion has committed, so no election may
 	// rest on that voter and one other, whose disk could forget the term.
-	if message.GetType() == pb.MsgVoteResp && message.GetFrom() == r.findDepartingVoter(r.listPendingDescriptors()...) {
+	if message.GetKind() == consensus.KindVoteResponse && message.GetFrom() == r.findDepartingVoter(r.listPendingDescriptors()...) {
 		return
 	}
-	// Raft rejects only messages from non-members, which are as good as lost.
-	_ = r.raft.Step(message)
-	r.markDirty()
+	if r.group.StepMessage(message) {
+		r.markDirty()
+	}
 }
 
 func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMessage) {
-	message, err := decodeRaftMessage(envelope.Message)
+	message, err := consensus.DecodeMessage(envelope.Message, envelope.Entries)
 	if r.isPaused() || err != nil || !r.checkRaftHistory(fromNodeID, message, envelope.History) {
 		return
 	}
@@ -40,28 +38,17 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMess
 	if r.leader != nil && r.leader.interceptNewerTerm(message) {
 		return
 	}
-	switch message.GetType() {
-	case pb.MsgPreVote, pb.MsgVote:
+	switch message.GetKind() {
+	case consensus.KindPreVote, consensus.KindVote:
 		if !r.checkCandidate(message) {
 			return
 		}
-	case pb.MsgPreVoteResp:
-		// Raft counts a voter's first answer, and this one may be to an earlier campaign.
-		if message.GetReject() && message.GetTerm() <= r.log.Term {
-			return
-		}
-	case pb.MsgApp, pb.MsgHeartbeat:
-		message.Entries = raftlog.DecodeEntries(message.GetIndex()+1, envelope.Entries)
+	case consensus.KindAppend, consensus.KindHeartbeat:
 		if r.shouldIgnoreLeader(message) {
 			return
 		}
-		if message.GetType() == pb.MsgHeartbeat && !r.checkAcknowledgedIndex(fromNodeID, message.GetCommit()) {
+		if message.GetKind() == consensus.KindHeartbeat && !r.checkAcknowledgedIndex(fromNodeID, message.GetCommitIndex()) {
 			return
-		}
-		// A heartbeat's commit index rests on an acknowledgement, which may have come from a
-		// clone. Only an entry of the leader's term proves that this log is the same.
-		if message.GetType() == pb.MsgHeartbeat && r.log.GetTerm(message.GetCommit()) != message.GetTerm() {
-			message.Commit = nil
 		}
 		r.log.ReplicatedIndex = envelope.ProgressIndex
 		r.mergeProgress(envelope.Progress)
@@ -69,13 +56,13 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMess
 		if message.GetTerm() >= r.log.Term {
 			r.setLaggingVoters(envelope.LaggingVoters)
 		}
-	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+	case consensus.KindAppendResponse, consensus.KindHeartbeatResponse:
 		if r.leader != nil && message.GetTerm() == r.log.Term && !r.leader.observeResponse(fromNodeID, message, envelope) {
 			return
 		}
 	}
 	r.step(message)
-	if message.GetType() == pb.MsgVoteResp {
+	if message.GetKind() == consensus.KindVoteResponse {
 		// The winner must be protected as a leader from the turn's next message on.
 		r.processReady()
 	}
@@ -91,13 +78,13 @@ func (r *replica) processOutput(mayDefer bool) {
 		if r.leader != nil {
 			r.leader.submitProposals()
 		}
-		if !r.raft.HasReady() {
+		if !r.group.HasOutput() {
 			break
 		}
 		if mayDefer && r.deferOutput(meter) {
 			return
 		}
-		r.handleReady(r.raft.Ready())
+		r.handleOutput(r.group.TakeOutput())
 	}
 	if r.isPaused() {
 		return
@@ -111,83 +98,65 @@ func (r *replica) processOutput(mayDefer bool) {
 	r.log.ReleaseEntries()
 }
 
-func (r *replica) handleReady(ready raft.Ready) {
-	isNewTerm := false
-	if state := ready.HardState; state != nil {
-		isNewTerm = state.GetTerm() != r.log.Term
-		r.log.Term, r.log.Vote, r.log.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+func (r *replica) handleOutput(output consensus.Output) {
+	if output.IsLeadershipChanged {
+		r.handleRoleChange(output.IsNewTerm)
 	}
-	if ready.SoftState != nil {
-		r.role, r.leaderID = ready.RaftState, ready.Lead
-	}
-	if ready.SoftState != nil || isNewTerm {
-		r.handleRoleChange(isNewTerm)
-	}
-	for _, message := range ready.Messages {
-		switch message.GetType() {
-		case pb.MsgStorageAppend:
-			r.appendEntries(message, ready.MustSync)
-		case pb.MsgStorageApply:
+	for task := range output.ListTasks() {
+		switch task.Kind {
+		case consensus.TaskPersist:
+			r.appendEntries(task, output.NeedsRecord)
+		case consensus.TaskInstallSnapshot:
+			r.installSnapshot(task)
+		case consensus.TaskApply:
 			// An entry may end the leadership, and with it the announcements.
 			if r.leader != nil && r.leader.announcesCommit {
 				r.leader.sendAppends()
 			}
-			r.applyEntries(message)
-		case pb.MsgApp, pb.MsgSnap:
-			// The leader's replication sends its own.
-		case pb.MsgHeartbeat:
-			if r.leader != nil && r.leader.shouldSendHeartbeat(message.GetTo()) {
-				r.sendRaftMessage(message)
-			}
-		default:
-			// The heartbeat of commitKnownChange has no sender to answer.
-			if message.GetTo() != raft.None {
+			r.applyEntries(task)
+		case consensus.TaskSend:
+			if message := task.GetMessage(); message.GetKind() != consensus.KindHeartbeat || r.leader != nil && r.leader.shouldSendHeartbeat(message.GetTo()) {
 				r.sendRaftMessage(message)
 			}
 		}
 	}
-	r.prefetchEntries(ready.Entries)
-	for _, readState := range ready.ReadStates {
+	r.prefetchEntries(output.NewEntries)
+	for round := range output.ListConfirmedRounds() {
 		if r.leader != nil {
-			r.leader.handleConfirmation(readState.RequestCtx)
+			r.leader.handleConfirmation(round)
 		}
 	}
 }
 
 func (r *replica) handleRoleChange(isNewTerm bool) {
-	if r.role != raft.StateLeader || isNewTerm {
+	if r.group.GetRole() != consensus.RoleLeader || isNewTerm {
 		r.closeLeader()
 	}
-	if r.role == raft.StateLeader && r.leader == nil {
+	if r.group.GetRole() == consensus.RoleLeader && r.leader == nil {
 		r.leader = newLeader(r)
 	}
-	if r.leaderID != 0 && r.leader == nil {
+	if r.group.GetLeaderID() != 0 && r.leader == nil {
 		r.recovery.needsHistoryPoint = false
 	}
-	r.worker.directory.SetLeader(r.id, r.leaderID, r.log.Term)
+	r.worker.directory.SetLeader(r.id, r.group.GetLeaderID(), r.log.Term)
 	r.updateCounted()
-	r.restartElectionTimer(isNewTerm)
+	r.election.HandleLeadershipChange(isNewTerm)
+	r.scheduleElection()
 	r.dispatchParked()
 }
 
-// appendEntries persists Raft's output. A change of the commit index alone is
-// written with the next record.
-func (r *replica) appendEntries(message *pb.Message, mustSync bool) {
-	if message.Snapshot != nil {
-		r.installSnapshot(message)
-		return
+func (r *replica) appendEntries(task consensus.Task, needsRecord bool) {
+	if needsRecord {
+		r.log.AppendEntries(task.GetEntries())
+		r.writeRecord(task.GetEntries())
 	}
-	if mustSync {
-		r.log.AppendEntries(message.Entries)
-		r.writeRecord(message.Entries)
-	}
-	if len(message.Responses) > 0 {
-		r.log.CallAfterSync(func() { r.deliverResponses(message.Responses) })
+	if task.HasResponses() {
+		r.log.CallAfterSync(func() { r.deliverResponses(task) })
 	}
 }
 
-func (r *replica) deliverResponses(responses []*pb.Message) {
-	for _, response := range responses {
+func (r *replica) deliverResponses(task consensus.Task) {
+	for response := range task.ListResponses() {
 		switch {
 		case r.isRemoved:
 		case response.GetTo() == r.worker.nodeID:
@@ -198,7 +167,7 @@ func (r *replica) deliverResponses(responses []*pb.Message) {
 	}
 }
 
-func (r *replica) sendRaftMessage(message *pb.Message) {
+func (r *replica) sendRaftMessage(message consensus.Message) {
 	// Only the history point shows whether a learner's answer is about the same log.
 	if r.leader != nil && r.recovery.needsHistoryPoint && !r.descriptor.HasVoter(message.GetTo()) {
 		return
@@ -207,44 +176,44 @@ func (r *replica) sendRaftMessage(message *pb.Message) {
 	if r.needsHistory(message) {
 		envelope.History = r.describeHistory()
 	}
-	if message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat {
-		envelope.ProgressIndex, envelope.Entries, message.Entries = r.log.ReplicatedIndex, raftlog.EncodeEntries(message.Entries), nil
+	if message.IsFromLeader() {
+		envelope.ProgressIndex = r.log.ReplicatedIndex
 		envelope.LaggingVoters, envelope.Progress = r.lagging.nodeIDs, r.log.Progress
 		if r.leader != nil {
 			r.leader.getFollower(message.GetTo()).RecordAnnouncement(r.log.ReplicatedIndex)
 		}
 	}
-	if message.GetType() == pb.MsgHeartbeatResp {
+	if message.GetKind() == consensus.KindHeartbeatResponse {
 		envelope.Liveness = r.describeLiveness()
 	}
-	envelope.Message = encodeRaftMessage(message)
-	r.send(message.GetTo(), getConnectionClass(message), &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
+	envelope.Message, envelope.Entries = message.Encode()
+	r.send(message.GetTo(), message.GetConnectionClass(), &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
 }
 
 // decodeEntry returns entry for the storage, and its configuration change, if any.
-func decodeEntry(entry *pb.Entry) (decoded storage.Entry, change *pb.ConfChangeV2) {
+func decodeEntry(entry *raftlog.Entry) (decoded storage.Entry, change *consensus.Change) {
 	decoded = storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	if raftlog.IsConfiguration(entry) {
-		change = api.MustUnmarshal(entry.Data, &pb.ConfChangeV2{})
-		decoded.Partition = api.MustUnmarshal(change.Context, &api.Descriptor{})
+		change = consensus.DecodeChange(entry)
+		decoded.Partition = change.Partition
 	} else {
 		decoded.Command = api.MustUnmarshalShared(entry.Data, &logpb.Command{})
 	}
 	return decoded, change
 }
 
-func (r *replica) applyEntries(message *pb.Message) {
-	r.worker.metrics.Add(metrics.LogEntries, int64(len(message.Entries)))
-	for _, entry := range message.Entries {
+func (r *replica) applyEntries(task consensus.Task) {
+	r.worker.metrics.Add(metrics.LogEntries, int64(len(task.GetEntries())))
+	for _, entry := range task.GetEntries() {
 		if r.isRemoved {
 			return
 		}
 		r.applyEntry(entry)
 	}
-	r.deliverResponses(message.Responses)
+	r.deliverResponses(task)
 }
 
-func (r *replica) applyEntry(entry *pb.Entry) {
+func (r *replica) applyEntry(entry *raftlog.Entry) {
 	// The entries of a leader's own term are an empty one and then its proposals.
 	isOwn := r.leader != nil && entry.GetTerm() == r.log.Term
 	isFirst := entry.GetTerm() > r.state.State.AppliedTerm
@@ -253,7 +222,7 @@ func (r *replica) applyEntry(entry *pb.Entry) {
 		own = r.leader.popProposal()
 	}
 	decoded := storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Command: own.command}
-	var change *pb.ConfChangeV2
+	var change *consensus.Change
 	if own.command == nil && !raftlog.IsConfiguration(entry) {
 		decoded.Command = r.worker.commitDecoder.Decode(entry.Data)
 	} else if own.command == nil {

@@ -13,7 +13,7 @@ type receiveLag struct {
 }
 
 func (r *replica) getLeaderAppliedIndex() uint64 {
-	return r.log.Progress.FindEntry(r.leaderID).GetHeldIndex()
+	return r.log.Progress.FindEntry(r.group.GetLeaderID()).GetHeldIndex()
 }
 
 // updateReceiveLag sets the next target once the log has reached the previous one.

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -81,7 +79,7 @@ func (r *replica) describeLog() *api.RecoveryReply {
 	return &api.RecoveryReply{
 		SenderNonce: r.recovery.nonce, Term: r.log.Term, Last: r.log.GetLastPosition(), CommitIndex: min(r.log.Commit, r.log.GetLastIndex()),
 		Partition: r.descriptor, Pending: r.listPendingDescriptors(), Marked: new(r.isMarked()), IsVoter: r.isVoter(),
-		LaggingVoters: r.lagging.nodeIDs, IsRecovering: r.raft == nil,
+		LaggingVoters: r.lagging.nodeIDs, IsRecovering: !r.group.IsStarted(),
 		IsUnconfirmedCopy: r.log.IsUnconfirmedCopy, HasDroppedTail: r.log.HasDroppedTail,
 	}
 }
@@ -287,14 +285,14 @@ func (r *replica) tickRecovery() (isBusy bool) {
 	if isDue && r.worker.recoveryPacer.AllowRetry(r.worker.loop.Now(), r.recovery.probeTime) {
 		r.sendRecoveryProbes()
 	}
-	return r.raft == nil
+	return !r.group.IsStarted()
 }
 
 func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryProbe) {
 	if r.processReady(); r.isRemoved || r.incoming.IsInstalling() || !r.checkHistory(fromNodeID, probe.History) {
 		return
 	}
-	if r.raft == nil {
+	if !r.group.IsStarted() {
 		r.markIfDiskIsOld(fromNodeID, probe.ExpectedProgress)
 	}
 	r.lowerFloor(fromNodeID, probe)
@@ -303,8 +301,8 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryP
 	}
 	// A leader sends no probes. The view misses its restart if a delayed append
 	// arrives with, or without, the pings of its old process.
-	if fromNodeID == r.leaderID {
-		_ = r.raft.ForgetLeader()
+	if fromNodeID == r.group.GetLeaderID() {
+		r.group.ForgetLeader()
 		r.markDirty()
 	}
 	if r.leader != nil && !r.leader.checkRestartedFollower(fromNodeID, probe) {
@@ -338,7 +336,7 @@ func (r *replica) lowerFloor(nodeID uint64, probe *peerpb.RecoveryProbe) {
 }
 
 func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryReply) {
-	if r.raft != nil || reply.Nonce != r.recovery.nonce {
+	if r.group.IsStarted() || reply.Nonce != r.recovery.nonce {
 		return
 	}
 	if r.deleteIfCompared(fromNodeID, reply); r.isRemoved {
@@ -400,7 +398,7 @@ func (r *replica) finishRecovery() {
 func (r *replica) announceRecovery() {
 	for _, id := range r.recovery.newest.Voters {
 		if r.recovery.replies[id].GetTerm() == r.log.Term && !r.recovery.newest.HasVoter(r.worker.nodeID) {
-			r.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(r.worker.nodeID), To: new(id), Term: new(r.log.Term)})
+			r.sendRaftMessage(r.group.NewHeartbeatResponse(id))
 		}
 	}
 }
@@ -424,7 +422,7 @@ func (l *leader) checkRestartedFollower(nodeID uint64, probe *peerpb.RecoveryPro
 	f.RecordRestart(probe.AppliedIndex)
 	l.worker.activateReplica(l.replica)
 	// Raft does not see the acknowledgements of a voter whose demotion is pending.
-	match := max(l.getProgress(nodeID).Match, f.GetMatchIndex())
+	match := max(l.replica.group.GetMatchIndex(nodeID), f.GetMatchIndex())
 	l.replica.raiseProgress(nodeID, min(match, l.replica.log.Commit), 0)
 	if match <= probe.AppliedIndex || probe.Last.GetTerm() == l.replica.log.Term && probe.Last.GetIndex() >= match {
 		return true

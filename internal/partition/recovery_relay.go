@@ -20,7 +20,7 @@ const relayTickCount = 3
 // relayRecoveryProbe sends a copy of probe through one reachable replica if nodeID is unreachable.
 func (r *replica) relayRecoveryProbe(nodeID uint64, probe *peerpb.RecoveryProbe) {
 	w := r.worker
-	if r.raft != nil || r.recovery.tickCount < relayTickCount || w.view[nodeID].IsReachable {
+	if r.group.IsStarted() || r.recovery.tickCount < relayTickCount || w.view[nodeID].IsReachable {
 		return
 	}
 	relayIDs := slices.DeleteFunc(r.recovery.newest.ListReplicas(), func(id uint64) bool { return id == w.nodeID || !w.view[id].IsHealthy() })

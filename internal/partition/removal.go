@@ -63,7 +63,7 @@ func (r *replica) needsComparison(successor *api.Descriptor) bool {
 // ordinary move causes such a wait, which must not make its source unready.
 func (r *replica) hasJustBegunComparison() bool {
 	const graceTickCount = 3
-	return r.raft == nil && r.recovery.tickCount < graceTickCount && !r.getNewestDescriptor().HasReplica(r.worker.nodeID)
+	return !r.group.IsStarted() && r.recovery.tickCount < graceTickCount && !r.getNewestDescriptor().HasReplica(r.worker.nodeID)
 }
 
 // deleteIfCompared ends the wait of needsComparison. A member with state replies only if it finds no conflict.

@@ -3,19 +3,17 @@ package partition
 import (
 	"bytes"
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
-
-	"go.etcd.io/raft/v3"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -32,24 +30,19 @@ type replica struct {
 	// state is nil until the first snapshot is installed.
 	state *storage.Partition
 	log   *raftlog.Log
-	// raft is nil until recovery has ended.
-	raft     *raft.RawNode
+	// group is started once recovery has ended.
+	group    consensus.Group
+	election consensus.Election
 	recovery recovery
 	mark     markState
 	lagging  laggingVoters
 	// receiveLag is that of a follower.
 	receiveLag receiveLag
 
-	// role and leaderID are Raft's as of the last processReady.
-	role     raft.StateType
-	leaderID uint64
-	// leader is set while role is raft.StateLeader.
+	// leader is set while the role in group is consensus.RoleLeader.
 	leader *leader
 	// isCounted is set while the replica is part of the node's leader count.
 	isCounted bool
-	election  election
-	// takeOver is a request to campaign that awaits its entries.
-	takeOver *peerpb.TakeOver
 	// standby holds the contexts of an unconsumed handoff. On its target, it has imported all of
 	// the handoff's applied chunks, and on a third voter a prefix of them.
 	standby  *txn.Manager
@@ -77,6 +70,8 @@ type replica struct {
 func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftlog.Log) *replica {
 	r := &replica{worker: w, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
 	r.incoming, r.outgoing = w.snapshots.NewReceiver(r.id, r), w.snapshots.NewSender(r.id)
+	r.group = consensus.NewGroup(w.nodeID, r.id, log, r.getAppliedState)
+	r.election = consensus.NewElection(&r.group, &w.elections)
 	r.inheritVote()
 	r.initializeRecoveryCount()
 	w.logs.OpenLog(r.id, log, raftlog.Consumer{GetAppliedIndex: r.getAppliedIndex, IsLeader: func() bool { return r.leader != nil }, HandleRead: r.markDirty})
@@ -142,36 +137,28 @@ func (s *ReplicaStore) logLostEntries(partitionID, lastIndex, commitIndex uint64
 
 // startRaft lets the replica take part in its partition.
 func (r *replica) startRaft() {
-	const maxApplyBytes = 4 << 20
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: r.worker.nodeID, Storage: raftStorage{r}, Applied: r.getAppliedIndex(), Logger: raftLogger{r.id},
-		// Only leaders tick, to send heartbeats. Elections follow the liveness view.
-		ElectionTick: math.MaxInt32 / 2, HeartbeatTick: 1, PreVote: true,
-		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxCommittedSizePerReady: maxApplyBytes,
-		// Raft's appends are discarded, so it builds as few and as small ones as possible.
-		MaxSizePerMsg: 0, MaxInflightMsgs: 1,
-	})
-	if err != nil {
-		panic(fmt.Errorf("start Raft for partition %d: %w", r.id, err))
-	}
-	r.raft, r.mark.additionIndex = node, r.getAppliedIndex()
+	r.group.Start()
+	r.mark.additionIndex = r.getAppliedIndex()
 	r.scheduleElection()
 }
 
-func (r *replica) getAppliedIndex() uint64 {
+// getAppliedState returns nil for an empty replica.
+func (r *replica) getAppliedState() *logpb.PartitionState {
 	if r.state == nil {
-		return 0
+		return nil
 	}
-	return r.state.State.AppliedIndex
+	return r.state.State
 }
+
+func (r *replica) getAppliedIndex() uint64 { return r.getAppliedState().GetAppliedIndex() }
 
 func (r *replica) isVoter() bool { return r.state != nil && r.descriptor.HasVoter(r.worker.nodeID) }
 
 // hasHealthyLeader excludes a leader that is no longer a voter. It has stepped
 // down without a new term, so nothing else tells its followers.
 func (r *replica) hasHealthyLeader() bool {
-	return r.leaderID != 0 && r.worker.view[r.leaderID].IsHealthy() && r.getNewestDescriptor().HasVoter(r.leaderID)
+	leaderID := r.group.GetLeaderID()
+	return leaderID != 0 && r.worker.view[leaderID].IsHealthy() && r.getNewestDescriptor().HasVoter(leaderID)
 }
 
 // getNewestDescriptor returns the newest committed descriptor that the node knows.
@@ -185,9 +172,9 @@ func (r *replica) getNewestDescriptor() *api.Descriptor {
 // getRoute names a leader only if this node believes that it can serve.
 func (r *replica) getRoute() *api.Route {
 	route := &api.Route{Partition: r.getNewestDescriptor(), Term: r.log.Term}
-	isSelf := r.leaderID == r.worker.nodeID
+	isSelf := r.group.GetLeaderID() == r.worker.nodeID
 	if r.hasHealthyLeader() && (!isSelf || r.canReachQuorum()) {
-		route.LeaderId = r.leaderID
+		route.LeaderId = r.group.GetLeaderID()
 	}
 	return route
 }
@@ -215,7 +202,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeLoss()
 	case r.hasJustBegunComparison():
 		status.State = api.ReplicaState_REPLICA_STATE_FOLLOWER
-	case r.raft == nil:
+	case !r.group.IsStarted():
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
 	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.GetLastPosition()) || r.isCatchingUp() || r.isReceivingLate():
 		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeBlockingAncestor(), r.describeCatchUp())
@@ -227,7 +214,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.CommitBlocker, status.WriteRefusal = r.leader.describeCommitBlocker(), r.leader.describeWriteRefusal()
 	case r.leader != nil && r.leader.switcher.isActive():
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
-	case r.role != raft.StateFollower:
+	case r.group.GetRole() != consensus.RoleFollower:
 		status.State = api.ReplicaState_REPLICA_STATE_CANDIDATE
 	}
 	if hasSplitOffRows {
@@ -267,7 +254,7 @@ func (r *replica) tick() (isBusy bool) {
 	isBusy = r.expireParked()
 	isBusy = r.tickLaggingVoters() || isBusy
 	isBusy = r.tickProgress() || isBusy
-	if r.raft == nil {
+	if !r.group.IsStarted() {
 		return r.tickRecovery() || isBusy
 	}
 	isBusy = r.incoming.Tick(r.worker.view) || isBusy
@@ -279,20 +266,20 @@ func (r *replica) tick() (isBusy bool) {
 }
 
 func (r *replica) handleViewChange(previous liveness.View) {
-	view := r.worker.view
+	view, leaderID := r.worker.view, r.group.GetLeaderID()
 	if slices.ContainsFunc(r.descriptor.Voters, func(nodeID uint64) bool { return view[nodeID].IsHealthy() != previous[nodeID].IsHealthy() }) {
 		r.worker.permits.RecordStall(r.worker.loop.Now())
 	}
 	switch {
-	case r.raft == nil:
+	case !r.group.IsStarted():
 		r.sendRecoveryProbes()
 		return
 	case r.leader != nil:
 		r.leader.handleViewChange(previous)
-	case previous[r.leaderID].Incarnation != 0 && previous[r.leaderID].Incarnation != view[r.leaderID].Incarnation:
+	case previous[leaderID].Incarnation != 0 && previous[leaderID].Incarnation != view[leaderID].Incarnation:
 		// The leader has restarted. If it has been elected again since, the campaign
 		// that follows makes it send a heartbeat.
-		_ = r.raft.ForgetLeader()
+		r.group.ForgetLeader()
 		r.markDirty()
 	}
 	r.reportLivenessChange(previous)
@@ -305,7 +292,7 @@ func (r *replica) handleViewChange(previous liveness.View) {
 // updateCounted keeps a former leader in the count until its successor is known,
 // so that a drain ends only when redirects can name the new leaders.
 func (r *replica) updateCounted() {
-	awaitsSuccessor := r.isCounted && r.leaderID == 0 && !r.isRemoved && r.worker.view.CanReachMajority(r.descriptor)
+	awaitsSuccessor := r.isCounted && r.group.GetLeaderID() == 0 && !r.isRemoved && r.worker.view.CanReachMajority(r.descriptor)
 	if isCounted := r.leader != nil || awaitsSuccessor; isCounted != r.isCounted {
 		if r.isCounted = isCounted; isCounted {
 			r.worker.replicaStore.leaderCount.Add(1)
@@ -333,7 +320,7 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 	w.directory.AddPartition(successor)
 	if !r.needsComparison(successor) {
 		r.deleteReplica(successor)
-	} else if r.raft != nil {
+	} else if r.group.IsStarted() {
 		r.reopenReplica().startRecovery()
 	}
 }
@@ -355,7 +342,8 @@ func (r *replica) deleteReplica(successor *api.Descriptor) {
 // close ends the replica, and leaves its state and its claim.
 func (r *replica) close() {
 	w := r.worker
-	r.isRemoved, r.leaderID = true, 0
+	r.isRemoved = true
+	r.group.Close()
 	w.replicaStore.intactRanges.setReplica(r.id, false)
 	w.directory.SetLeader(r.id, 0, r.log.Term)
 	r.closeLeader()

@@ -46,7 +46,7 @@ func (r *replica) raiseProgress(nodeID, heldIndex, recoveryCount uint64) {
 		r.mark.saveTickCount = progressSaveTicks
 		r.worker.activateReplica(r)
 	}
-	if isNewRecovery && r.raft == nil && r.recovery.syncedCount != 0 {
+	if isNewRecovery && !r.group.IsStarted() && r.recovery.syncedCount != 0 {
 		r.sendRecoveryProbe(nodeID)
 	}
 }

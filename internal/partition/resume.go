@@ -53,7 +53,7 @@ func (w *worker) abandonVoters(nodeIDs []uint64) {
 		if !r.log.HasLostData {
 			maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return slices.Contains(nodeIDs, id) })
 		}
-		if r.raft == nil {
+		if !r.group.IsStarted() {
 			r.sendRecoveryProbes()
 		} else {
 			r.scheduleElection()

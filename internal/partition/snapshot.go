@@ -1,22 +1,21 @@
 package partition
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *peerpb.SnapshotOffer) {
-	w, message := r.worker, &pb.Message{}
-	if r.processReady(); r.isPaused() || w.isDiskFull() || proto.Unmarshal(offer.Message, message) != nil || message.GetTerm() < r.log.Term {
+	w := r.worker
+	message, err := consensus.DecodeMessage(offer.Message, nil)
+	if r.processReady(); r.isPaused() || w.isDiskFull() || err != nil || message.GetTerm() < r.log.Term {
 		return
 	}
 	if !r.checkSenderGeneration(offer.Partition.GetGeneration()) {
 		return
 	}
-	if message.GetSnapshot().GetMetadata().GetIndex() <= r.log.Commit {
+	if message.GetSnapshotIndex() <= r.log.Commit {
 		r.step(message) // Raft answers with its commit index.
 		return
 	}
@@ -54,12 +53,12 @@ func (r *replica) SubmitSnapshot(encoded []byte) (isSubmitted bool) {
 	if r.processReady(); !r.incoming.IsActive() {
 		return false
 	}
-	message := api.MustUnmarshal(encoded, &pb.Message{})
+	message, _ := consensus.DecodeMessage(encoded, nil) // handleSnapshotOffer has decoded it before.
 	if message.GetTerm() < r.log.Term {
-		if r.leaderID == 0 {
+		if r.group.GetLeaderID() == 0 {
 			return false
 		}
-		message.From, message.Term = new(r.leaderID), new(r.log.Term)
+		message.SetSender(r.group.GetLeaderID(), r.log.Term)
 	}
 	r.step(message)
 	r.processReady()
@@ -68,7 +67,7 @@ func (r *replica) SubmitSnapshot(encoded []byte) (isSubmitted bool) {
 
 // installSnapshot replaces the replica's data atomically. A crash leaves either
 // the old state, or the new state with a log that loadReplica then drops.
-func (r *replica) installSnapshot(request *pb.Message) {
+func (r *replica) installSnapshot(task consensus.Task) {
 	w := r.worker
 	partition, commit := r.incoming.StartInstallation()
 	// The snapshot's commit index says nothing about the old entries. A checkpoint
@@ -83,12 +82,12 @@ func (r *replica) installSnapshot(request *pb.Message) {
 				w.replicaStore.Engine.Flush()
 			}
 			commit()
-			w.loop.Post(func() { r.finishSnapshot(request) })
+			w.loop.Post(func() { r.finishSnapshot(task) })
 		})
 	})
 }
 
-func (r *replica) finishSnapshot(request *pb.Message) {
+func (r *replica) finishSnapshot(task consensus.Task) {
 	w := r.worker
 	r.incoming.FinishInstallation()
 	r.closeStandby()
@@ -96,7 +95,7 @@ func (r *replica) finishSnapshot(request *pb.Message) {
 	r.log.ResetToSnapshot(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
 	r.log.Commit = r.getAppliedIndex()
 	r.writeReset()
-	r.log.CallAfterSync(func() { r.deliverResponses(request.Responses) })
+	r.log.CallAfterSync(func() { r.deliverResponses(task) })
 	// A snapshot may skip the addition of a replica, or an unsafe recovery.
 	r.mark.additionIndex = r.getAppliedIndex()
 	r.setDescriptor(r.state.State.Partition)

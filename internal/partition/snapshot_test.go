@@ -83,7 +83,7 @@ func (n *testNode) start(t testing.TB) *ReplicaStore {
 	n.runUntilIdle()
 	// No other voter answers.
 	for _, r := range replicaStore.workers[0].replicas.Members() {
-		if r.raft == nil {
+		if !r.group.IsStarted() {
 			n.loop.Post(r.finishRecovery)
 		}
 	}

@@ -161,7 +161,7 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	handoff, adoptStandby := r.state.Handoff.TakeChildChunks(), r.adoptSplitStandby()
 	childWorker.loop.Post(func() {
 		empty := childWorker.replicasByID[child.Id]
-		hasRecovered := empty != nil && empty.raft != nil
+		hasRecovered := empty != nil && empty.group.IsStarted()
 		added := childWorker.addStoredReplica(child, isMarked || (hasRecovered || !isNew) && childWorker.hasMarkedEmptyLog(child.Id))
 		added.state.Handoff.InheritChunks(handoff)
 		adoptStandby(added)
@@ -183,11 +183,11 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 		}
 		// The other replicas wait for the parent's leader, which campaigns at once.
 		if !wasLeader {
-			added.election.failureCount = 2
+			added.election.RankLast()
 		}
 		added.startRaft()
 		if wasLeader {
-			added.election.isPreferred = true
+			added.election.RankFirst()
 			added.campaign()
 		}
 		added.checkDirectory()

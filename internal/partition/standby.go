@@ -37,7 +37,7 @@ func (r *replica) updateThirdVoterStandby(targetID uint64) {
 	chunkCount := len(r.state.Handoff.GetChunks())
 	switch {
 	case r.standby != nil && r.standby.GetImportedCount() == chunkCount-1:
-	case r.standby == nil && chunkCount == maxImportChunkCount+1 && r.leader == nil && r.isVoter() && targetID != 0 && targetID != r.leaderID:
+	case r.standby == nil && chunkCount == maxImportChunkCount+1 && r.leader == nil && r.isVoter() && targetID != 0 && targetID != r.group.GetLeaderID():
 		r.standby = txn.NewManager(&r.worker.resources, r.state)
 	default:
 		// There is no standby, or its next step is scheduled.

@@ -30,7 +30,7 @@ func (r *replica) hasServedAfter(successor *api.Descriptor) bool {
 	}
 	hasLaterCommit := successor.ResumptionClock != 0 && r.state.State.Clock > successor.ResumptionClock
 	// A learner is promoted only with the new state, so this disk is old, and no recovery has marked it.
-	isUndetectedOldDisk := r.raft != nil && successor.HasVoter(r.worker.nodeID) && r.recovery.newest.GetResumptionCount() < successor.GetResumptionCount()
+	isUndetectedOldDisk := r.group.IsStarted() && successor.HasVoter(r.worker.nodeID) && r.recovery.newest.GetResumptionCount() < successor.GetResumptionCount()
 	// The clocks may be wrong, so a restart that the resumed log has missed counts as a later one. The
 	// point at initialIndex is the parent's, which a child that has resumed without state lacks.
 	hasUnknownRestart := logpb.LacksPointOf(successor.ResumedHistory, r.state.State.DescribeHistory(), initialIndex)

@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
+	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
@@ -83,8 +84,9 @@ type worker struct {
 	prober        storage.Prober
 	prefetches    *jobqueue.Queue
 
-	// The pacers space the repetitions of polls of followers, recovery probes and campaigns.
-	pollPacer, recoveryPacer, campaignPacer pacing.Pacer
+	// The pacers space the repetitions of polls of followers and of recovery probes.
+	pollPacer, recoveryPacer pacing.Pacer
+	elections                consensus.Scheduler
 	// peerMessageCount is the number of queued peer messages.
 	peerMessageCount atomic.Int64
 
@@ -117,6 +119,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	w.prefetches = jobqueue.New(w.runtime.Go, w.loop.Post, maxPrefetchCount)
 	w.permits = admission.NewWindow(w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount)
 	w.store.GetFormatVersion, w.resources.GetRoute = replicaStore.Directory.GetFormatVersion, replicaStore.Directory.GetRoute
+	w.elections = consensus.Scheduler{Loop: loop, Metrics: w.metrics, GetRandom: w.runtime.GetRandom}
 	w.store.SetClock(w.loop.ReadClock)
 	w.loop.SetEndTurn(w.endTurn)
 	w.loop.Post(w.wakeLeaders)
@@ -185,7 +188,7 @@ func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessag
 		w.sendWindows.RecordQueueDelay(fromNodeID, w.loop.GetQueueDelay())
 		r.handleRaftMessage(fromNodeID, body.Raft)
 	case *peerpb.PeerMessage_TakeOver:
-		r.takeOver = body.TakeOver
+		r.election.RequestTakeOver(body.TakeOver)
 		r.markDirty()
 	case *peerpb.PeerMessage_RecoveryProbe:
 		r.handleRecoveryProbe(fromNodeID, body.RecoveryProbe)

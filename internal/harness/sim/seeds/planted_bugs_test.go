@@ -55,8 +55,8 @@ var plantedScenarios = []struct {
 
 var plantedBugs = []plantedBug{
 	{"acknowledging before sync", "partition/ready.go", []replacement{{
-		"r.log.CallAfterSync(func() { r.deliverResponses(message.Responses) })",
-		"r.deliverResponses(message.Responses)",
+		"r.log.CallAfterSync(func() { r.deliverResponses(task) })",
+		"r.deliverResponses(task)",
 	}}},
 	{"dropping read locks from a handoff", "txn/exporter.go", []replacement{{
 		"Locks: exportLocks(c),",

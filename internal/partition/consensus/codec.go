@@ -1,4 +1,4 @@
-package partition
+package consensus
 
 import (
 	"encoding/binary"

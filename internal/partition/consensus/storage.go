@@ -1,4 +1,4 @@
-package partition
+package consensus
 
 import (
 	"fmt"
@@ -10,25 +10,22 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 )
 
-// raftStorage presents a replica to Raft, which needs only the entries in memory.
-type raftStorage struct{ *replica }
+// maxFollowerApplyCount bounds the entries that a follower applies in one task. Their size
+// does not bound what they read.
+const maxFollowerApplyCount = 32
+
+// raftStorage presents a log to Raft, which needs only the entries in memory.
+type raftStorage struct{ *Group }
 
 func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return &pb.HardState{Term: new(s.log.Term), Vote: new(s.log.Vote), Commit: new(s.log.Commit)}, s.getConfState(), nil
-}
-
-func (s raftStorage) getConfState() *pb.ConfState {
-	if s.state == nil {
-		return pb.EnsureConfState(nil)
-	}
-	return newConfState(s.descriptor)
+	return &pb.HardState{Term: new(s.log.Term), Vote: new(s.log.Vote), Commit: new(s.log.Commit)}, newConfState(s.getAppliedState().GetPartition()), nil
 }
 
 func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
 	if low <= s.log.GetBaseIndex() {
 		return nil, raft.ErrCompacted
 	}
-	if s.leader == nil && low > s.getAppliedIndex() {
+	if s.role != RoleLeader && low > s.getAppliedIndex() {
 		high = min(high, low+maxFollowerApplyCount)
 	}
 	return raftlog.LimitEntries(s.log.ListAfter(low - 1)[:high-low], int(min(maxSize, math.MaxInt))), nil
@@ -49,9 +46,11 @@ func (s raftStorage) LastIndex() (uint64, error) { return s.log.GetLastIndex(), 
 func (s raftStorage) FirstIndex() (uint64, error) { return s.log.GetBaseIndex() + 1, nil }
 
 // Snapshot returns only metadata. The data is streamed from the engine.
-func (s raftStorage) Snapshot() (*pb.Snapshot, error) {
-	state := s.state.State
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{ConfState: s.getConfState(), Index: new(state.AppliedIndex), Term: new(state.AppliedTerm)}}, nil
+func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.describeSnapshot(), nil }
+
+func (g *Group) describeSnapshot() *pb.Snapshot {
+	state := g.getAppliedState()
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{ConfState: newConfState(state.Partition), Index: new(state.AppliedIndex), Term: new(state.AppliedTerm)}}
 }
 
 // raftLogger keeps Raft's assertions and discards its routine messages.

@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
+)
+
+// Change is a decoded entry that replaces the descriptor.
+type Change struct {
+	Partition *api.Descriptor
+	raft      *pb.ConfChangeV2
+}
+
+// NewChangeEntry returns the entry that replaces current by next. Their members may differ only in
+// the role of nodeID. If current is joint, next must demote its leaving voter.
+func NewChangeEntry(current, next *api.Descriptor, nodeID uint64) *raftlog.Entry {
+	change := &pb.ConfChangeV2{Context: api.MustMarshal(next)}
+	addStep := func(kind pb.ConfChangeType, nodeID uint64) {
+		change.Changes = append(change.Changes, &pb.ConfChangeSingle{Type: &kind, NodeId: &nodeID})
+	}
+	switch {
+	case current.IsJoint():
+		// Raft leaves a joint configuration on an empty change.
+	case next.IsJoint():
+		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+		addStep(pb.ConfChangeAddNode, nodeID)
+		addStep(pb.ConfChangeAddLearnerNode, next.Leaving)
+	case current.HasReplica(nodeID) == next.HasReplica(nodeID) && current.HasVoter(nodeID) == next.HasVoter(nodeID):
+		addStep(pb.ConfChangeUpdateNode, nodeID)
+	case !next.HasReplica(nodeID):
+		addStep(pb.ConfChangeRemoveNode, nodeID)
+	case next.HasVoter(nodeID):
+		addStep(pb.ConfChangeAddNode, nodeID)
+	default:
+		addStep(pb.ConfChangeAddLearnerNode, nodeID)
+	}
+	return &raftlog.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}
+}
+
+// DecodeChange decodes an entry for which raftlog.IsConfiguration holds.
+func DecodeChange(entry *raftlog.Entry) *Change {
+	change := api.MustUnmarshal(entry.Data, &pb.ConfChangeV2{})
+	return &Change{Partition: api.MustUnmarshal(change.Context, &api.Descriptor{}), raft: change}
+}
+
+// GetRemovedID returns the node whose replica the change removes, or 0.
+func (c *Change) GetRemovedID() uint64 {
+	for _, step := range c.raft.Changes {
+		if step.GetType() == pb.ConfChangeRemoveNode {
+			return step.GetNodeId()
+		}
+	}
+	return 0
+}
+
+// ApplyChange makes the voters of change count. It must be called when its entry is applied.
+func (g *Group) ApplyChange(change *Change) { g.node.ApplyConfChange(change.raft) }
+
+// FindCommittedChange returns the index of the entry that gave the committed descriptor its
+// members, if that is above the commit index, or 0.
+//
+// Invariant: a term has at most one entry per generation, so both together identify the entry,
+// and with it the log before it. An equal descriptor alone may be that of an overwritten entry.
+func (g *Group) FindCommittedChange(committed *api.Descriptor) (index uint64) {
+	applied := g.getAppliedState().GetPartition()
+	if committed.ChangeGeneration <= applied.GetGeneration() || committed.GetResumptionCount() != applied.GetResumptionCount() {
+		return 0
+	}
+	for _, entry := range g.log.ListAfter(g.getAppliedIndex()) {
+		if raftlog.IsConfiguration(entry) && entry.GetTerm() == committed.ChangeTerm && entry.GetIndex() > g.log.Commit &&
+			DecodeChange(entry).Partition.Generation == committed.ChangeGeneration {
+			return entry.GetIndex()
+		}
+	}
+	return 0
+}
+
+// RaiseCommitIndex commits up to a result of FindCommittedChange on a replica without a leader.
+// Raft has no call for that, so it is shown a heartbeat of the current term.
+func (g *Group) RaiseCommitIndex(index uint64) {
+	g.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(g.log.Term), Commit: &index})
+}
+
+// newConfState returns Raft's form of the members of partition, which may be nil.
+func newConfState(partition *api.Descriptor) *pb.ConfState {
+	if partition == nil {
+		return pb.EnsureConfState(nil)
+	}
+	listVotersWithout := func(excludedID uint64) []uint64 {
+		return slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return id == excludedID })
+	}
+	state := &pb.ConfState{Voters: slices.Clone(partition.Voters), Learners: slices.Clone(partition.Learners)}
+	if partition.IsJoint() {
+		state.Voters, state.VotersOutgoing = listVotersWithout(partition.Leaving), listVotersWithout(partition.Incoming)
+		state.LearnersNext = []uint64{partition.Leaving}
+	}
+	return pb.EnsureConfState(state)
+}

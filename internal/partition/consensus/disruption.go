@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+)
+
+// plannedElection is an election that the previous leader has started.
+type plannedElection struct {
+	candidateID uint64
+	deadline    time.Duration
+}
+
+// expectLeader protects the election of candidateID for voteDelay, or until a leader is known.
+func (e *Election) expectLeader(candidateID uint64) {
+	e.planned = plannedElection{candidateID, e.scheduler.Loop.Now() + voteDelay}
+}
+
+// InterceptDisruptiveCandidate reports whether to drop a request for a vote or pre-vote, because
+// it competes with a planned election or with servingID, the leader that can serve, or 0. If that
+// node has stepped down, its own campaign gets through.
+func (e *Election) InterceptDisruptiveCandidate(request Message, view liveness.View, servingID uint64) (isDropped bool) {
+	protectedID := servingID
+	if e.scheduler.Loop.Now() < e.planned.deadline && view[e.planned.candidateID].IsHealthy() {
+		protectedID = e.planned.candidateID
+	}
+	if protectedID == 0 || protectedID == request.GetFrom() || request.IsTransferVote() && request.GetTerm() >= e.group.log.Term {
+		return false
+	}
+	if e.group.role != RoleLeader && request.GetKind() == KindPreVote {
+		e.deferredPreVote = request.raft
+	}
+	return true
+}
+
+// TakeDeferredPreVote is for a voter that now suspects the leader too. It returns the last
+// intercepted pre-vote, unless this voter ranks first. The voter that suspects a node last would
+// otherwise win all its partitions.
+func (e *Election) TakeDeferredPreVote(electorate Electorate) (request Message, shouldAnswer bool) {
+	request, e.deferredPreVote = Message{e.deferredPreVote}, nil
+	return request, request.GetTerm() > e.group.log.Term && e.drawDelay(electorate) > 0
+}
+
+// ObserveCandidate takes a request for a vote or pre-vote that the group is about to see. It
+// reports whether the replica should campaign at once, because waiting for that candidate is pointless.
+func (e *Election) ObserveCandidate(request Message, electorate Electorate) (shouldCampaign bool) {
+	g := e.group
+	if request.GetTerm() > g.log.Term && (request.IsTransferVote() || request.GetFrom() == g.leaderID) {
+		e.expectLeader(request.GetFrom())
+	}
+	isOlder := request.GetCandidatePosition().IsOlderThan(g.log.GetLastPosition())
+	return e.failureCount == 0 && isOlder && !electorate.View[g.nodeID].IsDraining || e.shouldEndSplitVote(request, electorate)
+}
+
+// shouldEndSplitVote reports whether request comes from a rival candidate whose vote this
+// replica needs. Neither can then win the term, so one of the two starts the next at once.
+func (e *Election) shouldEndSplitVote(request Message, electorate Electorate) bool {
+	g, status, rivalID := e.group, e.group.node.BasicStatus(), request.GetFrom()
+	if request.GetKind() != KindVote || status.RaftState != raft.StateCandidate || request.GetTerm() != status.GetTerm() ||
+		electorate.View.CanReachMajorityWithout(electorate.Partition, rivalID) {
+		return false
+	}
+	position, rivalPosition := g.log.GetLastPosition(), request.GetCandidatePosition()
+	winsTie := (g.nodeID < rivalID) == (g.partitionID%2 == 0)
+	return rivalPosition.IsOlderThan(position) || winsTie && !position.IsOlderThan(rivalPosition)
+}
+
+// IsCampaigningAgainst reports whether the replica asks for pre-votes because the sender of an
+// append or heartbeat is unhealthy.
+func (e *Election) IsCampaigningAgainst(message Message, view liveness.View) bool {
+	return e.group.role == RolePreCandidate && message.GetTerm() == e.group.log.Term && !view[message.GetFrom()].IsHealthy()
+}
+
+// IsAwaitingPreVotes reports whether the answers to the last campaign may still be in transit.
+func (e *Election) IsAwaitingPreVotes() bool {
+	return e.scheduler.Loop.Now()-e.campaignTime < rankDelay
+}
