@@ -41,7 +41,7 @@ func (m *Manager) loadAddedRows(c *transaction, adds writeset.Set) bool {
 	return false
 }
 
-// countRetainedRows counts each retained row once, however many contexts add to it.
+// countRetainedRows counts each retained row once, however many transactions add to it.
 func (m *Manager) countRetainedRows() {
 	byteCount := 0
 	if !m.leader.IsFrozen() && m.transactions.Len() > 0 {

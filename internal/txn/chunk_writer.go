@@ -18,7 +18,7 @@ const contextsField = 1
 type chunkWriter struct {
 	exporter *exporter
 	buffer   []byte
-	// overheadBytes is the memory that the contexts need beyond their encoding.
+	// overheadBytes is the memory that the transactions need beyond their encoding.
 	overheadBytes int
 	exported      *logpb.TransactionContext
 	singleTimers  *logpb.TransactionContexts
@@ -60,7 +60,7 @@ func (w *chunkWriter) writeTransaction(c *transaction) (isCopied bool) {
 	return true
 }
 
-// writeUnchanged continues the pass over the contexts that exportPacing does not hold.
+// writeUnchanged continues the pass over the transactions that exportPacing does not hold.
 func (w *chunkWriter) writeUnchanged() (isComplete bool) {
 	export, transactions := w.exporter, w.exporter.transactions.Members()
 	for range transactions {
@@ -73,7 +73,7 @@ func (w *chunkWriter) writeUnchanged() (isComplete bool) {
 	return true
 }
 
-// writeChanged exports the contexts that exportPacing holds, while the chunk has room.
+// writeChanged exports the transactions that exportPacing holds, while the chunk has room.
 func (w *chunkWriter) writeChanged() {
 	pacing := &w.exporter.pacing
 	for _, c := range pacing.changed {

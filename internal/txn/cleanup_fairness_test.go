@@ -7,7 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
-func TestUndoTrimDoesNotWaitForAllPromotions(t *testing.T) {
+func TestUndoTrimDoesNotWaitForAllIntentResolutions(t *testing.T) {
 	const ownerCount = 8
 	f := newFixture(t)
 	f.send(newPin(1))

@@ -58,8 +58,8 @@ func (m *clientMonitor) isExpired(c *transaction) bool {
 
 func (m *clientMonitor) isIdle(c *transaction) bool { return m.getIdleDuration(c) >= api.IdleTimeout }
 
-// isAbandoned reports whether c, which has been prepared for age, is settled without cause. A client
-// that lags here may have yet to send the other commits. Outages are only found by settling, so
+// isAbandoned reports whether the outcome of c, which has been prepared for age, is forced without cause.
+// A client that lags here may have yet to send the other commits. Outages are only found by forcing outcomes, so
 // that waits for at most api.IdleTimeout.
 func (m *clientMonitor) isAbandoned(c *transaction, age time.Duration) bool {
 	return age >= api.IdleTimeout || age >= service.AbandonedDelay && !m.hasInputLag(c, 0)

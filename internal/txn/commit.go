@@ -188,7 +188,7 @@ func (m *Manager) abort(c *transaction, cause api.AbortCause) {
 	}
 }
 
-// reportAbort answers the request of an aborted context. The answer to a commit
+// reportAbort answers the request of an aborted transaction. The answer to a commit
 // must be durable first, since a copy of that commit could reach a later leader.
 func (m *Manager) reportAbort(c *transaction) {
 	outcome := c.newAbortedOutcome(c.abortCause)
@@ -258,7 +258,7 @@ func (m *Manager) checkCommittedOutcome(c *transaction, outcome *api.Outcome) er
 	if low, high := m.partition.Prepared.Get(c.ID).Record.Timestamp, m.leader.GetMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}
-	// Only the listed participants apply their writes, and the home keeps the outcome only for them.
+	// Only the listed participants apply their writes, and the coordinator keeps the outcome only for them.
 	listedIDs := append(make([]uint64, 0, 8), outcome.Participants...)
 	slices.Sort(listedIDs)
 	isOmitted := func(partitionID uint64) bool {
@@ -271,7 +271,7 @@ func (m *Manager) checkCommittedOutcome(c *transaction, outcome *api.Outcome) er
 	if c.ID.HomePartitionID() != m.id {
 		return nil
 	}
-	// The home would keep the outcome for ever for a participant that does not exist.
+	// The coordinator would keep the outcome for ever for a participant that does not exist.
 	if unknownIDs := m.resolver.ListUnknownPartitions(outcome.Participants); len(unknownIDs) > 0 {
 		return fmt.Errorf("participants %v are unknown", unknownIDs)
 	}

@@ -7,15 +7,15 @@ import (
 )
 
 const (
-	// coordinatorQueryInterval is how long a holder is idle before its home is queried, and
+	// coordinatorQueryInterval is how long a holder is idle before its coordinator is queried, and
 	// the time between such queries. A transaction that makes progress causes none.
 	coordinatorQueryInterval = time.Second
 	// maxCoordinatorQueryCount bounds the queries for live holders of one waiter per service.RetryInterval.
 	maxCoordinatorQueryCount = 16
 )
 
-// queryCoordinators aborts those of holders whose home partition has ended them. A status query or a
-// gateway's rollback aborts without knowing all participants. An open context is no part
+// queryCoordinators aborts those of holders whose coordinator has ended them. A status query or a
+// gateway's rollback aborts without knowing all participants. An open transaction is no part
 // of a commit either, so that of a committed transaction is from a late statement.
 func (w *wounder) queryCoordinators(waiter *transaction, holders []*transaction) {
 	for range min(len(holders), maxCoordinatorQueryCount) {

@@ -43,7 +43,7 @@ func (m *Manager) listID(c *transaction) []byte {
 
 func (t *timeline) hasBlocked() bool { return t.details != nil && t.details.blockedCount > 0 }
 
-// rankedTransactions keeps the contexts that entered their phase first, in that order.
+// rankedTransactions keeps the transactions that entered their phase first, in that order.
 type rankedTransactions []managedTransaction
 
 type managedTransaction struct {

@@ -15,8 +15,8 @@ const (
 	// maxExhaustedSpillBytes bounds the spilled writes of a loop's unfinished transactions, up
 	// to which a partition with an exhausted disk spills. It is less than one commit may carry.
 	maxExhaustedSpillBytes = 1 << 20
-	// minFullDiskBacklogOwnerCount is the number of unpromoted transactions from which deletes wait on
-	// a full disk. It exceeds 1 so that they do not wait for the promotion of a single large transaction.
+	// minFullDiskBacklogOwnerCount is the number of transactions with unresolved intents from which deletes wait on
+	// a full disk. It exceeds 1 so that they do not wait for the intent resolution of a single large transaction.
 	minFullDiskBacklogOwnerCount = 4
 )
 
@@ -65,7 +65,7 @@ func (m *Manager) delayDeletes(c *transaction) {
 // checkSpillSpace reports whether c may spill byteCount more bytes, and otherwise aborts it.
 //
 // Invariant: spills leave half of the reserve to the flushes and compactions that end their
-// transactions. A spilled delete takes space, and frees none before its promotion.
+// transactions. A spilled delete takes space, and frees none before its intent resolution.
 func (m *Manager) checkSpillSpace(c *transaction, byteCount int) bool {
 	refusal := m.disk.checkDiskSpace(c.writes.List(), nil)
 	if shortage := m.disk.getDiskShortage(); refusal == nil && shortage.State == api.DiskState_DISK_STATE_EXHAUSTED && m.sumSpilledBytes()+byteCount > maxExhaustedSpillBytes {
@@ -77,7 +77,6 @@ func (m *Manager) checkSpillSpace(c *transaction, byteCount int) bool {
 	if c.call != nil {
 		m.takeCall(c).Respond(refusal)
 	}
-	// The logged refusal of a commit has already aborted c.
 	if c.state == stateOpen {
 		m.abortAtLimit(c, refusal.Error.Message)
 	}
@@ -113,7 +112,7 @@ type diskGate struct {
 }
 
 // hasDeleteBacklog reports whether further deletes would take the space that earlier ones need on
-// a full disk. The log keeps all unflushed deletes, and spilled ones free nothing before their promotion.
+// a full disk. The log keeps all unflushed deletes, and spilled ones free nothing before their intent resolution.
 func (g *diskGate) hasDeleteBacklog() bool {
 	shortage := g.getDiskShortage()
 	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && g.leader.Partition.Intents.CountUnresolvedOwners() >= minFullDiskBacklogOwnerCount

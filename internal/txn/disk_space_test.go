@@ -140,7 +140,7 @@ func (*pausedBulkReplica) GetDiskShortage() DiskShortage {
 
 func (r *pausedBulkReplica) ScheduleBulk(_ int, ready func()) { r.jobs = append(r.jobs, ready) }
 
-func TestDeletesWaitForPromotionsOnFullDisk(t *testing.T) {
+func TestDeletesWaitForIntentResolutionsOnFullDisk(t *testing.T) {
 	f := newFixture(t)
 	var spilled []*testTransaction
 	for index := range minFullDiskBacklogOwnerCount {

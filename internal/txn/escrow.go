@@ -10,7 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
-// A transaction that only adds to a key takes its credit lock, and reserves the total in
+// A transaction that only adds to a key takes its increment lock, and reserves the total in
 // the escrow table. See journal/escrow.md.
 //
 // Invariant: a context has reservations from the proposal of its record until it releases its
@@ -37,7 +37,7 @@ func isAdd(mutation *api.Mutation) bool {
 
 func hasCeiling(mutation *api.Mutation) bool { return mutation.Ceiling != nil }
 
-// awaitsUnboundedAdd reports whether queued context c waits to add to a key without a floor or ceiling.
+// awaitsUnboundedAdd reports whether queued transaction c waits to add to a key without a floor or ceiling.
 func (c *transaction) awaitsUnboundedAdd() bool {
 	awaited := c.GetAwaitedLock()
 	return awaited.Mode == lock.Increment && !slices.ContainsFunc(c.call.GetRequest().GetCommit().GetMutations(), func(add *api.Mutation) bool {
@@ -125,7 +125,7 @@ func (p *pendingAdds) checkAdd(add *api.Mutation, value *api.Value) escrow.Verdi
 }
 
 // waitForPendingAdds queues c for the exclusive lock, which the pending Adds deny it. Younger
-// Adds then cannot starve it, and wounds break its deadlocks. It gives up its credit lock,
+// Adds then cannot starve it, and wounds break its deadlocks. It gives up its increment lock,
 // or two such waiters would block each other. Once woken, it asks for that lock again.
 func (p *pendingAdds) waitForPendingAdds(c *transaction, add *api.Mutation) {
 	c.commit.uncheckedConditions = nil
@@ -159,7 +159,7 @@ func (p *pendingAdds) wakeDecidedWaiters(key string) {
 	}
 }
 
-// reserveAdds makes the adds pending for which c has only the credit lock. If no other Add
+// reserveAdds makes the adds pending for which c has only the increment lock. If no other Add
 // can commit earlier, the result that evaluateCommit has put into c.writes is final, and the
 // replicas need not read the row. Otherwise the Add itself is logged.
 func (p *pendingAdds) reserveAdds(c *transaction, adds writeset.Set, isPrepare bool) {

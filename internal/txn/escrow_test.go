@@ -153,7 +153,7 @@ func TestQueuedCreditsDoNotLeaveQueuedDebitsUndecided(t *testing.T) {
 	}
 }
 
-func TestUndecidedAddSettlesYoungerPendingTransaction(t *testing.T) {
+func TestUndecidedAddForcesOutcomeOfYoungerPendingTransaction(t *testing.T) {
 	f := newAccountFixture(t, 10)
 	older := f.begin()
 	f.prepareAdds(newDebit(6))

@@ -15,7 +15,7 @@ const (
 	maxSmallTransactionBytes = 4 << 10
 )
 
-// changeClass separates the limits of changed contexts, so that large transactions do not
+// changeClass separates the limits of changed transactions, so that large transactions do not
 // delay small ones, nor old ones new ones.
 type changeClass uint8
 
@@ -26,18 +26,18 @@ const (
 	changeClassCount
 )
 
-// exportPacing holds the contexts that have changed during a handoff, until they are exported.
+// exportPacing holds the transactions that have changed during a handoff, until they are exported.
 //
-// Invariant: no statement starts while its class is over its limit, and the changed contexts
+// Invariant: no statement starts while its class is over its limit, and the changed transactions
 // get at most half of the exported bytes until the others are exported. So the copy ends, and
 // leaves Freeze a bounded remainder, however fast clients write.
 type exportPacing struct {
 	isEnabled bool
 	startTime time.Duration
-	// changed is in the order of the first change. It may hold contexts without changedBytes.
+	// changed is in the order of the first change. It may hold transactions without changedBytes.
 	changed      []*transaction
 	bytesByClass [changeClassCount]int
-	// creditBytes is the exported size of the unchanged contexts minus that of the changed ones.
+	// creditBytes is the exported size of the unchanged transactions minus that of the changed ones.
 	creditBytes int
 }
 
@@ -67,7 +67,7 @@ func (p *exportPacing) setChangedBytes(c *transaction, byteCount int) {
 	p.bytesByClass[c.export.changeClass] += byteCount
 }
 
-// StartPacing makes CanStartStatement limit the changes of contexts, until CancelExport.
+// StartPacing makes CanStartStatement limit the changes of transactions, until CancelExport.
 func (e *exporter) StartPacing() {
 	if pacing := &e.pacing; !pacing.isEnabled {
 		pacing.isEnabled, pacing.startTime = true, e.leader.Loop.Now()
@@ -82,7 +82,7 @@ func (e *exporter) HasManyChanges() bool {
 }
 
 // CanStartStatement reports whether statement, which need not be valid, may change its
-// context. Otherwise it must wait for a later chunk, or for the next leader.
+// transaction. Otherwise it must wait for a later chunk, or for the next leader.
 func (e *exporter) CanStartStatement(statement *api.Statement) bool {
 	pacing, id := &e.pacing, statement.GetHeader().GetId()
 	if !pacing.isEnabled || len(id) != api.TransactionIDBytes {

@@ -30,7 +30,7 @@ type exporter struct {
 	clients          *clientMonitor
 
 	chunkCount int
-	// nextIndex is where the search for uncopied contexts continues.
+	// nextIndex is where the search for uncopied transactions continues.
 	nextIndex int
 	// endedIDs are copied transactions that the next chunk must remove.
 	endedIDs [][]byte

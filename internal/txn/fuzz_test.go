@@ -116,7 +116,7 @@ func FuzzManager(f *testing.F) {
 		}
 		m, state := leader.manager, leader.Partition.State
 		if m.Tick() || m.snapshots.HasPendingPin() || m.GetMemoryBytes()+len(m.queues.queuesByKey)+m.reader.waitingReads.Len()+len(state.Owners)+len(state.UndoCursor) != 0 {
-			t.Errorf("state remains: %d contexts of %d bytes, %d key queues, %d waiting reads, a pending pin: %t, {%v}",
+			t.Errorf("state remains: %d transactions of %d bytes, %d key queues, %d waiting reads, a pending pin: %t, {%v}",
 				m.GetOpenCount(), m.GetMemoryBytes(), len(m.queues.queuesByKey), m.reader.waitingReads.Len(), m.snapshots.HasPendingPin(), state)
 		}
 	})

@@ -16,7 +16,7 @@ func (m *Manager) HasRecentContext(maxAge time.Duration) bool {
 	})
 }
 
-// IsTooLargeToSplit reports whether a transaction has provisional state, which a split
+// IsTooLargeToSplit reports whether a transaction has intents, which a split
 // could not divide, or the contexts exceed maxSplitTransactionBytes.
 func (m *Manager) IsTooLargeToSplit() bool {
 	return m.ownBytes > maxSplitTransactionBytes || len(m.partition.State.Owners) > 0
@@ -73,7 +73,7 @@ func (m *Manager) ImportStep(handoff [][]byte) (isComplete bool) {
 	return m.importedCount == len(handoff)
 }
 
-// ClaimInheritedContext reports, at most once per context, whether that of id came from a handoff.
+// ClaimInheritedContext reports, at most once per transaction, whether that of id came from a handoff.
 // Only then can a split have given a part of it to a child.
 func (m *Manager) ClaimInheritedContext(id api.TransactionID) (isInherited bool) {
 	if c := m.transactionsByID[id]; c != nil {
@@ -82,7 +82,7 @@ func (m *Manager) ClaimInheritedContext(id api.TransactionID) (isInherited bool)
 	return isInherited
 }
 
-// restoreIntents attaches provisional writes to their contexts, and aborts
+// restoreIntents attaches intents to their contexts, and aborts
 // the transactions whose contexts were lost.
 func (m *Manager) restoreIntents() {
 	for _, owner := range m.partition.State.Owners {

@@ -10,7 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
-// BenchmarkHandoffOfStorm reports what one context with the writes of bench storm costs.
+// BenchmarkHandoffOfStorm reports what one transaction with the writes of bench storm costs.
 func BenchmarkHandoffOfStorm(b *testing.B) {
 	const partitionCount, contextsPerPartition = 50, 1200
 	var leaders []*fixture

@@ -30,7 +30,7 @@ func TestPausedClientLearnsIdleExpiry(t *testing.T) {
 	}
 }
 
-func TestAbortedContextOfVanishedClientIsDiscarded(t *testing.T) {
+func TestAbortedTransactionOfVanishedClientIsDiscarded(t *testing.T) {
 	for name, discard := range map[string]func(*fixture){
 		"at its timeout": func(f *fixture) { f.advanceTime(time.Minute) },
 		"if memory is short": func(f *fixture) {
@@ -47,7 +47,7 @@ func TestAbortedContextOfVanishedClientIsDiscarded(t *testing.T) {
 	}
 }
 
-func TestAbortedContextsOfCrashedClientsAreBounded(t *testing.T) {
+func TestAbortedTransactionsOfCrashedClientsAreBounded(t *testing.T) {
 	f := newFixture(t)
 	for range maxAbandonedAbortCount {
 		crashed := f.begin()

@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// maxAddLookupCount bounds the reads of unpromoted writes for the additions of one
+	// maxAddLookupCount bounds the reads of unresolved intents for the additions of one
 	// commit, which cannot be divided into steps.
 	maxAddLookupCount = 1 << 17
 	// rangeTestsPerLookup is how many tests of an owner's key range cost as much as one such read.
 	rangeTestsPerLookup = 32
 )
 
-// countAddLookups bounds the reads of unpromoted writes for the additions of commit.
+// countAddLookups bounds the reads of unresolved intents for the additions of commit.
 func (m *Manager) countAddLookups(commit *api.Commit) int {
 	if !m.partition.Intents.HasUnresolved() {
 		return 0
@@ -47,7 +47,7 @@ func (m *Manager) countAddLookups(commit *api.Commit) int {
 }
 
 // checkIntentBacklog reports whether the additions of commit stay within maxAddLookupCount.
-// Otherwise it repeats the call of c until promotions have caught up, or aborts c at its lock deadline.
+// Otherwise it repeats the call of c until intent resolutions have caught up, or aborts c at its lock deadline.
 func (m *Manager) checkIntentBacklog(c *transaction, commit *api.Commit) bool {
 	if m.countAddLookups(commit) <= maxAddLookupCount {
 		return true

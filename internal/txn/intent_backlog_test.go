@@ -16,7 +16,7 @@ func (f *fixture) addUnresolvedOwner(writes ...*api.Mutation) {
 	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 }
 
-func TestAddsIgnorePromotionBacklogOfOtherKeys(t *testing.T) {
+func TestAddsIgnoreIntentBacklogOfOtherKeys(t *testing.T) {
 	const ownerCount, addCount = 1000, 2000
 	f := newFixture(t)
 	for index := range ownerCount {
@@ -30,13 +30,13 @@ type starvedBulkReplica struct{ *fixture }
 
 func (starvedBulkReplica) ScheduleBulk(int, func()) {}
 
-func TestWaitForPromotionBacklogEndsAtLockDeadline(t *testing.T) {
+func TestWaitForIntentBacklogEndsAtLockDeadline(t *testing.T) {
 	const ownerCount, addCount = 64, 4096
 	f := newFixture(t)
 	for index := range ownerCount {
 		f.addUnresolvedOwner(listInterleavedWrites(index)...)
 	}
-	// No promotion completes.
+	// No intent resolution completes.
 	f.replica.Replica = starvedBulkReplica{f}
 	commit := &api.Commit{Header: f.begin().header, Participants: []uint64{1}, Mutations: listRowMutations(api.MutationKind_MUTATION_KIND_ADD, addCount)}
 	call := f.requireWaiting(f.send(&api.Request{TimeoutMs: 1000, Body: &api.Request_Commit{Commit: commit}}))
@@ -44,7 +44,7 @@ func TestWaitForPromotionBacklogEndsAtLockDeadline(t *testing.T) {
 	f.requireLimitAbort(call, "64 large transactions")
 }
 
-func TestPromotionsKeepUpWithConcurrentLargeTransactions(t *testing.T) {
+func TestIntentResolutionsKeepUpWithConcurrentLargeTransactions(t *testing.T) {
 	const workerCount, callbackCount, maxUnresolvedCount = 16, 20_000, 64
 	f := newFixture(t)
 	transactions, calls, commitCount := make([]*testTransaction, workerCount), make([]*servicetest.Call, workerCount), 0
@@ -63,7 +63,7 @@ func TestPromotionsKeepUpWithConcurrentLargeTransactions(t *testing.T) {
 		callback := f.Pending[0]
 		f.Pending = f.Pending[1:]
 		if callback(); f.Partition.Intents.CountUnresolvedOwners() > maxUnresolvedCount {
-			t.Fatalf("%d transactions are unpromoted, expected at most %d", f.Partition.Intents.CountUnresolvedOwners(), maxUnresolvedCount)
+			t.Fatalf("%d transactions have unresolved intents, expected at most %d", f.Partition.Intents.CountUnresolvedOwners(), maxUnresolvedCount)
 		}
 	}
 	if commitCount < callbackCount/10 {

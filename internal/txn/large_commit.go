@@ -17,9 +17,9 @@ import (
 // operationBytes is the share of a step that combining, locking or evaluating one operation takes.
 const operationBytes = 1 << 10
 
-// largeCommit is the progress of the call of an open context.
+// largeCommit is the progress of the call of an open transaction.
 //
-// Invariant: the context holds the locks of the first lockedCount operations, except the key on
+// Invariant: the transaction holds the locks of the first lockedCount operations, except the key on
 // which it waits for pending Adds. Its writes exclude the commit's, since a handoff exports
 // them, and the successor executes the commit from its beginning.
 type largeCommit struct {
@@ -37,7 +37,7 @@ type largeCommit struct {
 type commitEvaluation struct {
 	lockedCount, evaluatedCount, addedBytes int
 	areConditionsChecked                    bool
-	// writes holds those of the context, and the results of the first evaluatedCount mutations.
+	// writes holds those of the transaction, and the results of the first evaluatedCount mutations.
 	writes writeset.Set
 	// reservedAdds holds the Add of each reservation of the context.
 	reservedAdds []*api.Mutation
@@ -139,7 +139,7 @@ func (m *Manager) evaluateInSteps(c *transaction, commit *api.Commit) bool {
 }
 
 // reserveIfAdmitted precedes the evaluation of each mutation of key. Before the first, it reserves the
-// combined Add if c has only the credit lock. It reports false if c has to wait for pending Adds.
+// combined Add if c has only the increment lock. It reports false if c has to wait for pending Adds.
 // An Add that is refused also fails on the applied value, so its evaluation ends the commit.
 func (m *Manager) reserveIfAdmitted(c *transaction, key []byte) (isDecided bool) {
 	progress := c.commit.large

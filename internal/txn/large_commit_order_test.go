@@ -10,7 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// Steps in turn would make every commit outlast service.AbandonedDelay, and be settled in every attempt.
+// Steps in turn would make every commit outlast service.AbandonedDelay, and be aborted in every attempt.
 func TestOldestLargeCommitGetsAllStepsOfItsLoop(t *testing.T) {
 	f := newStepFixture(t)
 	var transactions []*testTransaction

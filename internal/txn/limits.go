@@ -20,10 +20,10 @@ const (
 	// the read locks before an escalation plus those of the largest request, so only
 	// the locks of abandoned requests reach it. A context then fits in one log entry.
 	maxLockBytes = 16 << 20
-	// maxOwnerCount bounds a partition's transactions with provisional writes. Each
+	// maxOwnerCount bounds a partition's transactions with intents. Each
 	// is part of its state record, and of every read.
 	maxOwnerCount = 1024
-	// maxSplitTransactionBytes bounds the contexts that both halves of a split import before they serve.
+	// maxSplitTransactionBytes bounds the transactions that both halves of a split import before they serve.
 	maxSplitTransactionBytes = 256 << 20
 	// smallTransactionBytes is the memory up to which a transaction continues on a full loop.
 	smallTransactionBytes = 16 << 10
@@ -94,7 +94,7 @@ func (m *Manager) acquireLock(c *transaction, requested lock.Lock) bool {
 
 // planCommitWrites returns the writes for the commit or prepare record of c. If that
 // record would be too large, or applying it would read more than a step, it proposes the
-// puts and deletes as a spill first, which promotions then move in steps. Both entries
+// puts and deletes as a spill first, which intent resolutions then move in steps. Both entries
 // are proposed in one callback, so no handoff separates them. It reports false if it
 // has aborted c.
 func (m *Manager) planCommitWrites(c *transaction, isPrepare bool) (writes []*api.Mutation, ok bool) {

@@ -105,7 +105,7 @@ func TestDeletesOfLargeRowsUnderSnapshotAreAppliedInSteps(t *testing.T) {
 	}
 }
 
-func TestPromotionStaysBoundedBehindUnappliedCommitOfItsKeys(t *testing.T) {
+func TestIntentResolutionStaysBoundedBehindUnappliedCommitOfItsKeys(t *testing.T) {
 	const rowCount = 24
 	f := newLargeRowFixture(t, rowCount)
 	f.send(newPin(1))
@@ -120,7 +120,7 @@ func TestPromotionStaysBoundedBehindUnappliedCommitOfItsKeys(t *testing.T) {
 	f.requireValue("a", "2")
 }
 
-func TestCommitThatOverwritesUnpromotedRowsIsAppliedInSteps(t *testing.T) {
+func TestCommitThatOverwritesUnresolvedIntentsIsAppliedInSteps(t *testing.T) {
 	const rowCount = 24
 	f := newLargeRowFixture(t, 0)
 	id := api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 1)
@@ -251,7 +251,7 @@ func TestAdmittedTransactionsCannotOutgrowMemoryLimit(t *testing.T) {
 	f.requireState(transactions[0].commit(newPut("b", "1")), committed)
 }
 
-func TestProvisionalOwnersAreLimited(t *testing.T) {
+func TestIntentOwnersAreLimited(t *testing.T) {
 	const limitCount = 1024
 	f := newFixture(t)
 	for index := range limitCount {
@@ -281,7 +281,7 @@ func TestLocksAreAcquiredInStepsBesideManyLargeTransactions(t *testing.T) {
 	f.requireState(call, committed)
 }
 
-func TestManyAddsWaitForPromotionBacklog(t *testing.T) {
+func TestManyAddsWaitForIntentBacklog(t *testing.T) {
 	const ownerCount, addCount, maxGetCount = 64, 4096, 100_000
 	f := newFixture(t)
 	for index := range ownerCount {

@@ -7,7 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
-// A late statement has created the context, after the loss of this partition's prepare record.
+// A late statement has created the transaction, after the loss of this partition's prepare record.
 func TestContextAfterLossDoesNotProveAbort(t *testing.T) {
 	f := newFixture(t)
 	f.Partition.State.LostBefore = servicetest.StartTime

@@ -1,10 +1,3 @@
-// Package txn runs transactions on the leader of one partition: locking,
-// commit, resolution, and the export and import of contexts for a handoff.
-//
-// A Manager exists for one stretch of leadership and performs no I/O. It starts
-// from the applied state of all earlier terms and knows its own proposals, so
-// it can decide every request before logging it. It must be used on one event
-// loop.
 package txn
 
 import (
@@ -46,7 +39,7 @@ type Resources struct {
 	// of reads for each of pendingLoads.
 	pendingSteps ageQueue[func()]
 	pendingLoads ageQueue[service.BackgroundRead]
-	// busyManagers holds the open Managers that have contexts.
+	// busyManagers holds the open Managers that have transactions.
 	busyManagers indexset.Set[*Manager]
 }
 
@@ -62,7 +55,7 @@ type Manager struct {
 
 	transactionsByID map[api.TransactionID]*transaction
 	transactions     indexset.Set[*transaction]
-	// This Manager's share of the loop's memory is ownBytes for its contexts, and retainedBytes for their addedRows.
+	// This Manager's share of the loop's memory is ownBytes for its transactions, and retainedBytes for their addedRows.
 	ownBytes, retainedBytes int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
 	// have the same epoch, whichever leader or half of a split created them.
@@ -192,7 +185,7 @@ func (m *Manager) handleTransactionCall(call Call) {
 	}
 }
 
-// Tick expires contexts and starts background work. It reports whether it should
+// Tick expires transactions and starts background work. It reports whether it should
 // be called again soon.
 func (m *Manager) Tick() (isBusy bool) {
 	if m.leader.IsFrozen() {

@@ -26,7 +26,7 @@ func TestResentCommitAppliesOnce(t *testing.T) {
 	f.requireValue("a", "5")
 }
 
-func TestSettledTransactionCannotCommit(t *testing.T) {
+func TestTransactionWithAbortRecordCannotCommit(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	f.requireAbort(txn.forceOutcome(), api.AbortCause_ABORT_CAUSE_SETTLED)
@@ -117,7 +117,7 @@ func TestAddsCannotExceedLogEntryLimit(t *testing.T) {
 	f.requireAbort(f.begin().commit(debits...), api.AbortCause_ABORT_CAUSE_INVALID_ADD)
 }
 
-func TestHomeResolvesPreparedTransaction(t *testing.T) {
+func TestCoordinatorResolvesPreparedTransaction(t *testing.T) {
 	for peerState, expected := range map[api.TransactionState]api.TransactionState{prepared: committed, aborted: aborted, expired: aborted} {
 		f := newFixture(t)
 		txn := f.begin()
@@ -254,7 +254,7 @@ func TestHandoffReflectsChangesAfterCopy(t *testing.T) {
 	f.requireValue("b", "2")
 }
 
-func TestCopiedContextDoesNotExpireDuringSlowSwitch(t *testing.T) {
+func TestCopiedTransactionDoesNotExpireDuringSlowSwitch(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	txn.header.TimeoutMs, txn.header.ExpiresWhenIdle = uint32(time.Hour.Milliseconds()), true
@@ -289,7 +289,7 @@ func TestHandoffChunkCountsLocksOfBlockedStatements(t *testing.T) {
 	}
 }
 
-func BenchmarkExportOf100000Contexts(b *testing.B) {
+func BenchmarkExportOf100000Transactions(b *testing.B) {
 	f := newFixture(b)
 	f.resources.Settings.BulkBytes = 256 << 10
 	for index := range 100_000 {

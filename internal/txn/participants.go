@@ -9,7 +9,7 @@ import (
 
 const (
 	// participantTimeout is how long a commit waits for the route of a participant.
-	// After service.AbandonedDelay, the other participants settle it anyway.
+	// After service.AbandonedDelay, the other participants force its outcome anyway.
 	participantTimeout = service.AbandonedDelay
 	// participantPollInterval is short against the 100 ms of one hop of gossip.
 	participantPollInterval = 10 * time.Millisecond

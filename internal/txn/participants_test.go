@@ -34,7 +34,7 @@ func TestCommitWithUnknownParticipantAbortsDurably(t *testing.T) {
 	f.requireAbort(txn.sendCommit(participants, nil), unknownParticipant)
 }
 
-func TestCommitWithUnknownHomeTakesNoLocks(t *testing.T) {
+func TestCommitWithUnknownCoordinatorTakesNoLocks(t *testing.T) {
 	f := newFixture(t)
 	txn, id := f.begin(), api.NewTransactionID(f.GetWallTime(), 0, unknownID)
 	txn.header.Id = id[:]

@@ -72,7 +72,7 @@ func TestUncontendedCommitCallsNoPartition(t *testing.T) {
 	}
 }
 
-func TestHomeReportsOwnRecordOnceApplied(t *testing.T) {
+func TestCoordinatorReportsOwnRecordOnceApplied(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	txn.submitCommit([]uint64{1, 2}, newPut("a", "1"))

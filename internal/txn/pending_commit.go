@@ -7,11 +7,11 @@ import (
 )
 
 // A prepared participant cannot distinguish a crashed client from a commit that is slow elsewhere, and
-// settles either after service.AbandonedDelay. The participant without a record can, and answers as undecided
+// forces the outcome of either after service.AbandonedDelay. The participant without a record can, and answers as undecided
 // while the commit is pending there. A rerun would be equally slow, so a refusal could repeat for ever.
 
-// isAbandonmentQuery reports whether settling query status leaves a pending commit undecided. A
-// conflict is settled regardless, since it may be a deadlock.
+// isAbandonmentQuery reports whether forcing query status leaves a pending commit undecided. A
+// conflict forces the outcome regardless, since it may be a deadlock.
 func isAbandonmentQuery(status *api.Status) bool { return status.Prepared && !status.Conflict }
 
 // mayHavePendingCommit reports whether the commit of a transaction without a record is executing

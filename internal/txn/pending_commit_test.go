@@ -15,7 +15,7 @@ func (t *testTransaction) submitAbandonmentQuery() *servicetest.Call {
 	return t.submit(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true, Prepared: true}}})
 }
 
-func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
+func TestExecutingCommitIsAbortedOnlyForConflictOrClient(t *testing.T) {
 	phases := map[string]func(*transaction) bool{
 		"combining":  func(c *transaction) bool { return c.commit.large != nil },
 		"loading":    func(c *transaction) bool { return c.commit.addedRows != nil && !c.commit.addedRows.IsComplete() },
@@ -40,7 +40,7 @@ func TestExecutingCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 	}
 }
 
-func TestExecutingCommitIsSettledAfterItsRequestTimeout(t *testing.T) {
+func TestExecutingCommitIsAbortedAfterItsRequestTimeout(t *testing.T) {
 	for delay, expected := range map[time.Duration]api.TransactionState{service.AbandonedDelay: prepared, time.Second + service.AbandonedDelay: aborted} {
 		f := newStepFixture(t)
 		txn := f.begin()
@@ -53,7 +53,7 @@ func TestExecutingCommitIsSettledAfterItsRequestTimeout(t *testing.T) {
 	}
 }
 
-func TestLargeCommitIsSettledOnlyAfterLongLockWait(t *testing.T) {
+func TestLargeCommitIsAbortedOnlyAfterLongLockWait(t *testing.T) {
 	for delay, expected := range map[time.Duration]api.TransactionState{service.AbandonedDelay / 2: prepared, service.AbandonedDelay: aborted} {
 		f := newStepFixture(t)
 		firstHolder, secondHolder := f.begin(), f.begin()
@@ -84,7 +84,7 @@ func TestAbandonmentQueryDoesNotOvertakeQueuedCommit(t *testing.T) {
 	f.requireState(f.waitForResponse(commit), prepared)
 }
 
-func TestCommitInterruptedBySwitchIsSettledOnlyIfNotResent(t *testing.T) {
+func TestCommitInterruptedBySwitchIsAbortedOnlyIfNotResent(t *testing.T) {
 	for delay, expected := range map[time.Duration]api.TransactionState{service.AbandonedDelay / 2: prepared, service.AbandonedDelay: aborted} {
 		f := newStepFixture(t)
 		txn := f.begin()
@@ -122,7 +122,7 @@ func (f *fixture) answerAsPendingParticipant() {
 	}
 }
 
-func TestClientQueryAtPreparedHomeAbortsPendingCommit(t *testing.T) {
+func TestClientQueryAtPreparedCoordinatorAbortsPendingCommit(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	txn.prepare(newPut("a", "1"))

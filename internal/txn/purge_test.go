@@ -56,7 +56,7 @@ func TestPurgeKeepsCommitUntilItsTimestampIsResolved(t *testing.T) {
 	f.requireState(txn.forceOutcome(), expired)
 }
 
-func TestWatermarkInFutureRefusesNothingElsewhere(t *testing.T) {
+func TestExpiryTimestampInFutureRefusesNothingElsewhere(t *testing.T) {
 	f := newFixture(t)
 	expiryTimestamp := f.GetWallTime() + int64(time.Hour)
 	f.resources.PurgeSummary = purge.DecodeSummary(&peerpb.PurgeSummary{MaxExpiryTimestamp: expiryTimestamp})

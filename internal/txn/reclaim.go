@@ -15,7 +15,7 @@ type sealedManager struct {
 }
 
 // NewSuccessor must directly follow Freeze. It returns a Manager for the case that this node
-// consumes that handoff itself. Its ImportStep then takes the contexts and their locks from m,
+// consumes that handoff itself. Its ImportStep then takes the transactions and their locks from m,
 // which must be closed by then, instead of building them again. Few switches need it, so only
 // that call initializes it.
 func (m *Manager) NewSuccessor() *Manager {
@@ -38,7 +38,7 @@ func (m *Manager) countCopiedTransactions() (count int) {
 }
 
 // reclaimTransactions has the effect of importing all chunkCount chunks of the predecessor's handoff.
-// It does nothing if one of their contexts has changed since the seal.
+// It does nothing if one of their transactions has changed since the seal.
 func (m *Manager) reclaimTransactions(chunkCount int) {
 	previous := m.predecessor
 	m.predecessor = nil

@@ -55,7 +55,7 @@ func TestDeclinedSwitchKeepsLocksWithoutImport(t *testing.T) {
 	f.startTerm() // It requires that the memory returns to 0.
 }
 
-func TestDeclinedSwitchImportsContextThatChangedAfterSeal(t *testing.T) {
+func TestDeclinedSwitchImportsTransactionThatChangedAfterSeal(t *testing.T) {
 	f := newFixture(t)
 	holder := f.begin()
 	holder.putRow("key", "held")

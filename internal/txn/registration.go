@@ -9,7 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 )
 
-// maxAbandonedAbortCount bounds a partition's aborted contexts of silent clients, which every
+// maxAbandonedAbortCount bounds a partition's aborted transactions of silent clients, which every
 // handoff copies. It exceeds a partition's share of 60,000 open transactions on 50.
 const maxAbandonedAbortCount = 2048
 
@@ -109,7 +109,7 @@ func (m *Manager) sweepTransactions() {
 	m.runWoken()
 }
 
-// selectExcessAborts returns those of abandoned, the aborted contexts of silent clients, that
+// selectExcessAborts returns those of abandoned, the aborted transactions of silent clients, that
 // the partition has no room for. It keeps the latest.
 func (m *Manager) selectExcessAborts(abandoned []*transaction) []*transaction {
 	switch {

@@ -62,7 +62,7 @@ func (m *Manager) refuseLateStatements(id api.TransactionID, outcome *api.Outcom
 	}
 	if id.StartTime() >= m.partition.State.ExpiryTimestamp && m.partition.Outcomes.Get(id) == nil {
 		c := m.addTransaction(id, 0)
-		// The abort of an actual context is already counted.
+		// The abort of an actual transaction is already counted.
 		c.setState(stateAborted)
 		m.logOutcome(c, outcome)
 	}

@@ -29,7 +29,7 @@ func (f *fixture) requireLoggedCount(call *servicetest.Call, expected uint64) {
 	}
 }
 
-// beginWithRemoteCoordinator returns a transaction whose home is partition 2.
+// beginWithRemoteCoordinator returns a transaction whose coordinator is partition 2.
 func (f *fixture) beginWithRemoteCoordinator() *testTransaction {
 	txn, id := f.begin(), api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 2)
 	txn.header.Id = id[:]
@@ -56,7 +56,7 @@ func (t *testTransaction) confirmAbort() {
 	t.RunPending()
 }
 
-func TestReleaseSettlesPreparedTransaction(t *testing.T) {
+func TestReleaseForcesOutcomeOfPreparedTransaction(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	txn.prepare(newPut("a", "1"))
@@ -75,7 +75,7 @@ func TestReleaseLeavesCommittedTransaction(t *testing.T) {
 	f.requireState(txn.forceOutcome(), committed)
 }
 
-func TestFencedReleaseRefusesStatementOnLaterLeader(t *testing.T) {
+func TestReleaseWithAbortRecordRefusesStatementOnLaterLeader(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	f.requireLoggedCount(txn.submitRelease(true), 2)
@@ -85,7 +85,7 @@ func TestFencedReleaseRefusesStatementOnLaterLeader(t *testing.T) {
 	f.requireAbort(txn.putRow("a", "1"), api.AbortCause_ABORT_CAUSE_ROLLBACK)
 }
 
-func TestWaiterQueriesHomeOfIdleHolder(t *testing.T) {
+func TestWaiterQueriesCoordinatorOfIdleHolder(t *testing.T) {
 	f := newFixture(t)
 	f.beginWithRemoteCoordinator().putRow("a", "1")
 	f.advanceTime(service.RetryInterval)

@@ -7,7 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// ForwardRenewal renews the contexts that splits have copied to other partitions of keepAlive.Span.
+// ForwardRenewal renews the transactions that splits have copied to other partitions of keepAlive.Span.
 // A client on a slow link needs more than api.IdleTimeout to find those partitions.
 //
 // Invariant: a forwarded renewal has no span, so it is not forwarded again.

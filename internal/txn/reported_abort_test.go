@@ -42,7 +42,7 @@ func TestFalseAbortReportLeavesPreparedWrites(t *testing.T) {
 	}
 }
 
-func TestThirdParticipantConfirmsAbortWithoutHome(t *testing.T) {
+func TestThirdParticipantConfirmsAbortWithoutCoordinator(t *testing.T) {
 	for _, state := range []api.TransactionState{aborted, prepared, expired, api.TransactionState_TRANSACTION_STATE_UNDECIDED} {
 		t.Run(state.String(), func(t *testing.T) {
 			f := newFixture(t)

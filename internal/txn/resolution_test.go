@@ -42,7 +42,7 @@ func TestIncompleteFinishDiscardsNoWrites(t *testing.T) {
 	f.requireValue("a", "30")
 }
 
-func TestHomeListsChildrenOfItsParticipants(t *testing.T) {
+func TestCoordinatorListsChildrenOfItsParticipants(t *testing.T) {
 	f := newFixture(t)
 	txn := f.begin()
 	timestamp := txn.prepare(newAdd("a", 30))

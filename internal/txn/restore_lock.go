@@ -33,7 +33,7 @@ func (m *Manager) abortOpenTransactions() {
 // IsRestoreLockedBy reports whether the run with generation owns the restore lock after all proposals so far.
 func (m *Manager) IsRestoreLockedBy(generation uint64) bool { return m.restore.IsLockedBy(generation) }
 
-// discardForeignTransactions leaves the answers for aborted contexts to records.View.
+// discardForeignTransactions leaves the answers for aborted transactions to records.View.
 func (m *Manager) discardForeignTransactions() {
 	for _, c := range slices.Clone(m.transactions.Members()) {
 		if c.state == stateAborted && m.records.PrecedesRestore(c.ID) {

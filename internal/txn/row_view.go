@@ -41,7 +41,7 @@ func (v *rowView) findReleasedWrite(key []byte) *api.Mutation {
 }
 
 // hasIntent reports whether an Add of c to key would follow a write that is not
-// in the rows. Applying it would promote all such writes at once, however many there are.
+// in the rows. Applying it would resolve all such writes at once, however many there are.
 func (v *rowView) hasIntent(c *transaction, key []byte) bool {
 	return v.leader.Partition.Intents.HasUnresolvedKey(key) || c.spilledBytes > 0 && v.leader.Partition.Intents.HasKey(v.leader.Partition.Intents.GetOwner(c.ID[:]), key)
 }

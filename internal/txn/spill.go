@@ -19,7 +19,7 @@ func (m *Manager) shouldSpill(c *transaction) bool {
 	return c.writes.GetBytes() > threshold
 }
 
-// spillWrites moves the buffered writes of c into provisional storage, which also takes
+// spillWrites moves the buffered writes of c into intents, which also takes
 // over their locks, and then continues the statement. Delaying the response
 // until then bounds the memory of a transaction and paces its client.
 //

@@ -110,7 +110,7 @@ func (c *transaction) hasStatementUnknownTo(header *api.TransactionHeader) bool 
 }
 
 // reportLostContext confirms leadership first, because a deposed leader also lacks
-// the contexts that its successor holds.
+// the transactions that its successor holds.
 func (m *Manager) reportLostContext(call Call, header *api.TransactionHeader) {
 	m.leader.ConfirmLeadership(func() {
 		m.Metrics.Increment(metrics.ContextsLost)

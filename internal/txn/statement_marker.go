@@ -8,13 +8,13 @@ import (
 
 // The first token of a detached transaction has no epoch. If its caller reuses that token
 // after a failover or a timeout has removed the context, the request looks like the first
-// of a new transaction, which would commit without the earlier statements. The home
+// of a new transaction, which would commit without the earlier statements. The coordinator
 // therefore logs a marker before it executes the first statement.
 //
 // A marker is the refusal of an ID that is derived from the transaction's. It is thus stored,
 // copied and purged as an outcome is, at every format version.
 
-// getMarkerID keeps the start time and the home of id, and changes its tag.
+// getMarkerID keeps the start time and the coordinator of id, and changes its tag.
 func getMarkerID(id api.TransactionID) api.TransactionID {
 	const tagOffset = 8
 	id[tagOffset] ^= 0x80

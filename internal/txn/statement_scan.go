@@ -7,7 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// pendingPage is the scan of a context's request.
+// pendingPage is the scan of a transaction's request.
 type pendingPage struct {
 	sequence uint64
 	bounds   *api.RangeRead

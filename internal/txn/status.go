@@ -42,8 +42,8 @@ func (m *Manager) writeAbortRecord(call Call, id api.TransactionID, c *transacti
 	m.logOutcome(c, c.newAbortedOutcome(cause))
 }
 
-// refuseIfForeign handles a settling query for a transaction without a context or record.
-// If that may be foreign, its home logs a refusal as usual, but with the state expired.
+// refuseIfForeign handles a forcing query for a transaction without a context or record.
+// If that may be foreign, its coordinator logs a refusal as usual, but with the state expired.
 func (m *Manager) refuseIfForeign(call Call, id api.TransactionID) (isRefused bool) {
 	if !m.records.MayLackForeignRecord(call.GetRequest().GetStatus()) {
 		return false
@@ -54,7 +54,7 @@ func (m *Manager) refuseIfForeign(call Call, id api.TransactionID) (isRefused bo
 	return true
 }
 
-// refuseIfRecordMayBeLost handles a settling query if mayHaveLostRecord holds. Its refusal claims no abort.
+// refuseIfRecordMayBeLost handles a forcing query if the record may be lost. Its refusal claims no abort.
 func (m *Manager) refuseIfRecordMayBeLost(call Call, id api.TransactionID, c *transaction) (isRefused bool) {
 	if isRefused = m.records.MayHaveLostRecord(call.GetRequest().GetStatus()); isRefused {
 		if c == nil {

@@ -188,7 +188,7 @@ func (c *transaction) IsRecordProposed() bool { return c.state == stateCommittin
 func (c *transaction) IsPrepared() bool       { return c.state == statePrepared }
 func (c *transaction) IsAwaited() bool        { return c.HasDependents() || len(c.snapshotWaiters) > 0 }
 
-// hasRecord reports whether the context's commit or outcome is in the log or proposed to it.
+// hasRecord reports whether the transaction's commit or outcome is in the log or proposed to it.
 func (c *transaction) hasRecord() bool { return c.state >= stateCommitting }
 
 // newAbortedOutcome returns the outcome of c for cause.

@@ -53,7 +53,7 @@ func TestOverlappingSlowWritersDoNotStarveRead(t *testing.T) {
 	}
 }
 
-func TestWaitingReadSettlesNoTransaction(t *testing.T) {
+func TestWaitingReadForcesNoOutcome(t *testing.T) {
 	f := newFixture(t)
 	payment := f.begin()
 	payment.header.Priority += int64(time.Second)

@@ -145,7 +145,7 @@ func (w *wounder) listWoundCandidates(c *transaction) (blockers []*transaction) 
 	return blockers
 }
 
-// woundHolder aborts an open holder, or settles a prepared one. It reports false for
+// woundHolder aborts an open holder, or forces the outcome of a prepared one. It reports false for
 // a holder whose next record is already proposed, or waits only for a cut.
 func (w *wounder) woundHolder(holder *transaction) bool {
 	switch holder.state {

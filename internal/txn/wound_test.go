@@ -64,7 +64,7 @@ func TestSwitchRestoresWoundDelay(t *testing.T) {
 	f.requireDelayedWound("a")
 }
 
-func TestEagerWoundSettlesHolderOncePrepared(t *testing.T) {
+func TestEagerWoundForcesOutcomeOfHolderOncePrepared(t *testing.T) {
 	f := newEagerFixture(t)
 	older, younger := f.begin(), f.begin()
 	younger.submitCommit([]uint64{1, 2}, newPut("a", "1"))

@@ -10,4 +10,4 @@
   - The participants below the limit still prepare a transaction that another one refuses. With 50 to 80 such calls per second, free space fell from 100 to about 10 MiB at times, and returned (2 runs). `TestKnownIssuePreparesWithoutWritesLogWithoutBound` shows such records.
   - [Deletes did not wait for followers](deletes-exhaust-small-disks.md). With 64 callers on three disks of 1,000 MiB, one node briefly had about 10 MiB (2 of 2 runs).
 - **Not explained:** after another program had left 2 MiB, 32 callers with small deletes also kept a node at 7 to 15 MiB for 15 s or more, while its log grew (1 of 5 runs without this fix, 3 of 7 with it). The one run that lasted longer recovered after 35 s.
-- **Tests:** `TestExhaustedDiskBoundsLargeCommitRecords` and `TestDeletesWaitForPromotionsOnFullDisk` fail without the fix.
+- **Tests:** `TestExhaustedDiskBoundsLargeCommitRecords` and `TestDeletesWaitForIntentResolutionsOnFullDisk` fail without the fix.

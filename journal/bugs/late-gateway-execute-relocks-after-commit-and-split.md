@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Cost.** None. The next writer still waits for about a second.
 
-**Test.** `TestIdleHolderEndsOnceItsHomeHasEnded` in `internal/txn`.
+**Test.** `TestIdleHolderEndsOnceItsCoordinatorHasEnded` in `internal/txn`.

@@ -20,4 +20,4 @@ None: an ended holder is still queried once. Each query takes a round trip, so a
 
 ## Tests
 
-`TestOnlyLiveHoldersCountTowardHomeQueryLimit` fails without the fix.
+`TestOnlyLiveHoldersCountTowardCoordinatorQueryLimit` fails without the fix.

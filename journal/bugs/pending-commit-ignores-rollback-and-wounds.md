@@ -5,4 +5,4 @@
 - **Cause:** The home forwarded a client's query as one about abandonment, which leaves a pending commit undecided. The repeated rounds also suppressed the round of a wound.
 - **Fix:** After a wound, or a client's query that found the commit pending, every settling round reports a conflict.
 - **Cost:** In the second case, the committer gets `ErrConflict` instead of `ErrSettled`.
-- **Tests:** `TestClientQueryAtPreparedHomeAbortsPendingCommit` and `TestAbandonmentRoundsDoNotSuppressWound` fail without the fix. In the reproduction, the calls return within 0.32 s (2 runs).
+- **Tests:** `TestClientQueryAtPreparedCoordinatorAbortsPendingCommit` and `TestAbandonmentRoundsDoNotSuppressWound` fail without the fix. In the reproduction, the calls return within 0.32 s (2 runs).

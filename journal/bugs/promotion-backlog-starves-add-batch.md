@@ -12,4 +12,4 @@
 
 **Cost.** Concurrent large transactions write no faster than their rows are moved.
 
-**Tests.** `TestUndoTrimDoesNotWaitForAllPromotions`, `TestPromotionsKeepUpWithConcurrentLargeTransactions`, `TestAddsIgnorePromotionBacklogOfOtherKeys` and `TestWaitForPromotionBacklogEndsAtLockDeadline`.
+**Tests.** `TestUndoTrimDoesNotWaitForAllIntentResolutions`, `TestIntentResolutionsKeepUpWithConcurrentLargeTransactions`, `TestAddsIgnoreIntentBacklogOfOtherKeys` and `TestWaitForIntentBacklogEndsAtLockDeadline`.

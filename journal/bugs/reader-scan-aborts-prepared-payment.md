@@ -12,4 +12,4 @@ Found by a model tester, on real processes.
 
 **Cost.** A read waits longer among slow writers that overlap. It then still delays later writers, for up to the time that one of them is prepared.
 
-**Test.** `TestWaitingReadSettlesNoTransaction` and `TestWaitingReadStopsDelayingWriters` in `internal/txn`. `TestOverlappingSlowWritersDoNotStarveRead` guards the read's progress.
+**Test.** `TestWaitingReadForcesNoOutcome` and `TestWaitingReadStopsDelayingWriters` in `internal/txn`. `TestOverlappingSlowWritersDoNotStarveRead` guards the read's progress.

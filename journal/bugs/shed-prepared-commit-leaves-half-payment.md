@@ -35,7 +35,7 @@ Only transactions that abort after a participant has prepared pay anything, such
 
 ## Tests
 
-`TestFalseAbortReportLeavesPreparedWrites` and `TestThirdParticipantConfirmsAbortWithoutHome` failed before the fix. The original case
+`TestFalseAbortReportLeavesPreparedWrites` and `TestThirdParticipantConfirmsAbortWithoutCoordinator` failed before the fix. The original case
 passed with 128,000 payments, both with all fixes and with that of `Refuse` undone. `TestReelectionSeeds` reports aborts of random
 payments. With the fix undone, as a planted bug, its seed 9 left half a payment.
 

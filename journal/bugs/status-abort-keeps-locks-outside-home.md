@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Cost.** One query per second for each such holder.
 
-**Test.** `TestIdleHolderEndsOnceItsHomeHasEnded` in `internal/txn`.
+**Test.** `TestIdleHolderEndsOnceItsCoordinatorHasEnded` in `internal/txn`.

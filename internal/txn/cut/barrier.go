@@ -8,7 +8,7 @@ import (
 )
 
 // maxJoinDelay is how long a commit may have waited before no later barrier between adjacent
-// nodes begins ahead of it. Overlapping holds would otherwise starve it.
+// nodes begins ahead of it. Overlapping barriers would otherwise starve it.
 const maxJoinDelay = 5 * time.Millisecond
 
 // maxDistantJoinDelay leaves most of service.AbandonedDelay to the barriers that have joined.

@@ -8,7 +8,7 @@ import (
 )
 
 // barrierBatcher starts the barriers of one partition's cuts together. Their ranges overlap, so a
-// hold that followed another would find overdue commits, and wait for them.
+// barrier that followed another would find overdue commits, and wait for them.
 type barrierBatcher struct {
 	// allowances are the samples of the latest probes for cutCoordinator.barrierAllowance.
 	allowances []time.Duration
@@ -17,7 +17,7 @@ type barrierBatcher struct {
 
 	// waiters each start a barrier of the next batch, and report whether they did.
 	waiters []func() (isStarted bool)
-	// activeCount counts the current batch's holds that have not ended.
+	// activeCount counts the current batch's barriers that have not ended.
 	activeCount int
 	// The batch began at startTime, and at wallTime on the wall clock.
 	startTime time.Duration

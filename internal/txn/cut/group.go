@@ -56,7 +56,7 @@ type cutAttempt struct {
 	begunCount, proposedCount, loggedCount int
 	// unconfirmed holds those whose record a confirmation has yet to propose. It is nil before that step.
 	unconfirmed []*commitBarrier
-	// respond answers the waiting hold or confirmation, or is nil.
+	// respond answers the waiting barrier step or confirmation, or is nil.
 	respond func(*api.CutReply)
 }
 

@@ -12,7 +12,7 @@ type writerRecord struct {
 	transactionID string
 }
 
-// writerSearch follows the prepared writers of a cut's range to their other participants, which no hold stops.
+// writerSearch follows the prepared writers of a cut's range to their other participants, which no barrier stops.
 type writerSearch struct {
 	coordinator *cutCoordinator
 	// isPresent has an entry for every record that was reported or queried.

@@ -11,8 +11,8 @@ import (
 // the checks of loss_counts.go, and miss a loss if they are ahead by more than its outage lasted.
 
 // MayHaveLostCommit reports whether an earlier copy of the commit of id may precede the loss. A detached
-// commit has no age, so its home judges it by the tag. Its other participants get it only with
-// an epoch, or after the home has reported it as undecided.
+// commit has no age, so its coordinator judges it by the tag. Its other participants get it only with
+// an epoch, or after the coordinator has reported it as undecided.
 func (v *View) MayHaveLostCommit(call service.Call, id api.TransactionID) (mayBeLost bool) {
 	request, lostBefore := call.GetRequest(), v.leader.Partition.State.LostBefore
 	if request.FirstCopyAgeMs == 0 || lostBefore == 0 || service.GetHeader(request).HasLossCounts {

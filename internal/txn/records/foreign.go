@@ -17,8 +17,8 @@ func (v *View) MayBeForeign(id api.TransactionID) bool {
 	return boundary != nil && !v.hasTag(id, api.TransactionTag(boundary.TransactionTag))
 }
 
-// hasTag reports whether id has clusterTag, as derived for any resumption of its home so far.
-// For another home it can become true later, once the directory has that resumption.
+// hasTag reports whether id has clusterTag, as derived for any resumption of its coordinator so far.
+// For another coordinator it can become true later, once the directory has that resumption.
 func (v *View) hasTag(id api.TransactionID, clusterTag api.TransactionTag) bool {
 	maxCount := v.leader.Partition.State.Partition.GetResumptionCount()
 	if id.HomePartitionID() != v.leader.PartitionID {
@@ -51,7 +51,7 @@ func (v *View) isReplacedByRestore(outcome *api.Outcome) bool {
 }
 
 // RejectIfPrecedesRestore answers a statement or commit without a context or record. A later
-// copy may be admitted, so the answer is not an outcome on which the home could rely.
+// copy may be admitted, so the answer is not an outcome on which the coordinator could rely.
 func (v *View) RejectIfPrecedesRestore(call service.Call, id api.TransactionID) (isRejected bool) {
 	if isRejected = v.PrecedesRestore(id); isRejected {
 		call.Respond(&api.Response{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}})
@@ -59,7 +59,7 @@ func (v *View) RejectIfPrecedesRestore(call service.Call, id api.TransactionID) 
 	return isRejected
 }
 
-// MayLackForeignRecord reports whether this partition is the home of the transaction of status, and
+// MayLackForeignRecord reports whether this partition is the coordinator of the transaction of status, and
 // another cluster may have its record. It has no context or record here.
 func (v *View) MayLackForeignRecord(status *api.Status) bool {
 	id := api.TransactionID(status.TransactionId)

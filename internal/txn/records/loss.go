@@ -15,7 +15,7 @@ func (v *View) PrecedesLoss(id api.TransactionID) bool {
 	return id.StartTime() < v.leader.Partition.State.LostBefore
 }
 
-// lacksResumptionTag reports whether this partition is the home of id and has had a loss, of which
+// lacksResumptionTag reports whether this partition is the coordinator of id and has had a loss, of which
 // the client did not know at the start. Its clock may be ahead, so PrecedesLoss can miss such an ID.
 func (v *View) lacksResumptionTag(id api.TransactionID) bool {
 	state := v.leader.Partition.State

@@ -25,7 +25,7 @@ func (v *View) GetRecordedOutcome(id api.TransactionID) *api.Outcome {
 	if outcome == nil && v.PrecedesLoss(id) {
 		return api.NewLostOutcome(nil)
 	}
-	// Without a record, PrecedesRestore is final only at the home.
+	// Without a record, PrecedesRestore is final only at the coordinator.
 	cannotCommit := outcome != nil && !outcome.IsCommitted() || outcome == nil && id.HomePartitionID() == v.leader.PartitionID
 	if outcome == nil && id.StartTime() < v.leader.Partition.State.ExpiryTimestamp || cannotCommit && v.PrecedesRestore(id) || v.isReplacedByRestore(outcome) {
 		return &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_EXPIRED}

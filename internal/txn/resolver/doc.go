@@ -24,7 +24,7 @@
 //
 // A transaction commits only if no two of its prepare records have conflicting
 // digests. Otherwise it would apply parts of two different commits. Three parties can find it
-// committed, and each checks that: the home's resolution, a peer vote and the client.
+// committed, and each checks that: the coordinator's resolution, a peer vote and the client.
 //
 // # Outages
 //

@@ -8,7 +8,7 @@ import (
 )
 
 // countLostRecord handles the answer of a partition that may have lost its record. The
-// home still awaits the other participants, one of which may know the outcome.
+// coordinator still awaits the other participants, one of which may know the outcome.
 func (s *Service) countLostRecord(r *Record, round *queryRound) {
 	if r.ID.HomePartitionID() != s.leader.PartitionID {
 		s.transactions.LogOutcome(r, api.NewLostOutcome(r.Participants))

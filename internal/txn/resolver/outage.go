@@ -61,10 +61,10 @@ func (s *Service) ListUnavailablePartitions(partitionIDs []uint64) (unavailableI
 	return unavailableIDs
 }
 
-// listDependencies returns the partitions to probe for r, which has had a round. The home may
-// have learned of more than its own record lists. Beyond maxProbedParticipantCount, the home
-// probes only those whose votes it awaits. Another participant then probes only the home, and
-// one participant that the home reports as silent.
+// listDependencies returns the partitions to probe for r, which has had a round. The coordinator may
+// have learned of more than its own record lists. Beyond maxProbedParticipantCount, the coordinator
+// probes only those whose votes it awaits. Another participant then probes only the coordinator, and
+// one participant that the coordinator reports as silent.
 func (s *Service) listDependencies(r *Record) []uint64 {
 	coordinatorID := r.ID.HomePartitionID()
 	switch {
@@ -86,7 +86,7 @@ func (s *Service) listDependencies(r *Record) []uint64 {
 }
 
 // findUnavailableParticipant returns a partition that blocks r, if r is prepared and a
-// settling round has asked the others.
+// forcing round has asked the others.
 func (s *Service) findUnavailableParticipant(r *Record) (partitionID uint64, isBlocked bool) {
 	if !s.HasSilentPartition() || !r.Owner.IsPrepared() || !r.hasForcedOutcome {
 		return 0, false
@@ -129,7 +129,7 @@ func (s *Service) SweepPrepared(prepared []*Record) {
 }
 
 // resolveInSweep is ResolvePrepared within the loop's budget. The budget covers the rounds that
-// the home's announcement usually makes needless, and for which no request waits.
+// the coordinator's announcement usually makes needless, and for which no request waits.
 func (s *Service) resolveInSweep(r *Record, forcesOutcome bool) {
 	isNeeded := r.ID.HomePartitionID() == s.leader.PartitionID || r.hasAbortReport || r.Owner.IsAwaited()
 	if isNeeded || len(r.Participants) <= maxProbedParticipantCount {
@@ -149,8 +149,8 @@ func (s *Service) resolveInSweep(r *Record, forcesOutcome bool) {
 	}
 }
 
-// getFirstRoundDelay returns how long r is prepared before a sweep resolves it. The home announces
-// what it resolves, so the many other participants of a wide transaction ask only to settle it.
+// getFirstRoundDelay returns how long r is prepared before a sweep resolves it. The coordinator announces
+// what it resolves, so the many other participants of a wide transaction ask only to force its outcome.
 func (s *Service) getFirstRoundDelay(r *Record) time.Duration {
 	if len(r.Participants) >= wideParticipantCount && r.ID.HomePartitionID() != s.leader.PartitionID {
 		return service.AbandonedDelay

@@ -7,9 +7,9 @@ import (
 )
 
 // Invariant: a prepared participant aborts only on an abort that another partition has logged.
-// The home may have counted its vote already, so a sender that is wrong would otherwise abort
+// The coordinator may have counted its vote already, so a sender that is wrong would otherwise abort
 // one part of a committed transaction. An aborted Finish or a Release without that partition's
-// receipt therefore only starts a settling round, whoever has sent or forwarded it.
+// receipt therefore only starts a forcing round, whoever has sent or forwarded it.
 
 // RecordAbortReport handles a reported abort of r, whose record is proposed or applied.
 func (s *Service) RecordAbortReport(r *Record, reported *api.Outcome) {
@@ -31,8 +31,8 @@ func (s *Service) verifyAbortReport(r *Record) {
 	}
 }
 
-// queryAbortRecord lets a participant other than the home verify a reported abort while the
-// home is unavailable. Each round asks the next of the remaining participants, since asking
+// queryAbortRecord lets a participant other than the coordinator verify a reported abort while the
+// coordinator is unavailable. Each round asks the next of the remaining participants, since asking
 // all would make the calls quadratic in their number.
 func (s *Service) queryAbortRecord(r *Record, round *queryRound) {
 	if !r.hasAbortReport || len(r.Participants) <= 2 {

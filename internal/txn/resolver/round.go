@@ -69,8 +69,8 @@ func (s *Service) ResolvePrepared(r *Record, forcesOutcome bool) {
 	s.startResolution(r, forcesOutcome, false)
 }
 
-// startResolution asks for the outcome of prepared transaction r. The home asks all
-// participants, and any other participant asks the home. With forcesOutcome, a
+// startResolution asks for the outcome of prepared transaction r. The coordinator asks all
+// participants, and any other participant asks the coordinator. With forcesOutcome, a
 // participant that is not prepared refuses the transaction.
 func (s *Service) startResolution(r *Record, forcesOutcome, isConflict bool) {
 	r.mustAbortPendingCommit = r.mustAbortPendingCommit || isConflict
@@ -109,7 +109,7 @@ func (s *Service) startRound(r *Record, forcesOutcome, isConflict bool) {
 	}
 }
 
-// sendQueuedQueries sends those queries of the home's round that its queue has room for.
+// sendQueuedQueries sends those queries of the coordinator's round that its queue has room for.
 func (s *Service) sendQueuedQueries(r *Record, round *queryRound) {
 	for r.Owner.IsPrepared() {
 		partitionID, isDue := round.takeNextParticipant()
@@ -156,7 +156,7 @@ func (s *Service) receiveStatus(r *Record, round *queryRound, outcome *api.Outco
 		// A commit's outcome is purged only after all participants have finished.
 		s.logResolvedOutcome(r, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_TIMEOUT))
 	case outcome.IsCommitted() && !isCoordinator && !slices.Contains(outcome.Participants, s.leader.PartitionID):
-		// The list is the closure of the prepare records from the home on, and those hold every
+		// The list is the closure of the prepare records from the coordinator on, and those hold every
 		// write. This record is from another copy of the commit, which was routed differently.
 		s.logResolvedOutcome(r, round, api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED))
 	case outcome.IsFinal():
@@ -178,7 +178,7 @@ func (s *Service) receiveStatus(r *Record, round *queryRound, outcome *api.Outco
 	}
 }
 
-// countPrepared records at the home that one participant is prepared, and
+// countPrepared records at the coordinator that one participant is prepared, and
 // commits once all are.
 func (s *Service) countPrepared(r *Record, round *queryRound, outcome *api.Outcome) {
 	if api.AreDigestsInConflict(round.commitDigest, outcome.CommitDigest) {
@@ -206,7 +206,7 @@ func (s *Service) countPrepared(r *Record, round *queryRound, outcome *api.Outco
 	})
 }
 
-// logResolvedOutcome logs a resolved outcome. The home also tells the other participants.
+// logResolvedOutcome logs a resolved outcome. The coordinator also tells the other participants.
 func (s *Service) logResolvedOutcome(r *Record, round *queryRound, outcome *api.Outcome) {
 	if outcome.IsCommitted() {
 		s.leader.Metrics.Increment(metrics.ResolvedCommits)

@@ -106,7 +106,7 @@ func (s *Service) hasUncheckedLoss(lift *api.RestoreFence) bool {
 	case lift.GetKnownLosses() != nil:
 		return !slices.Contains(lift.KnownLosses.Times, lostBefore)
 	default:
-		// A command of format version 2 fences before each pass. A run without a start time has had none.
+		// A command of format version 2 locks before each pass. A run without a start time has had none.
 		return lift.GetBoundary().GetStartTime() > 0 && s.getRestoreState().GetLostBeforeAtFence() != lostBefore
 	}
 }

@@ -75,7 +75,7 @@ func TestTransactionOfUnknownConnectionSurvivesBoundedLag(t *testing.T) {
 	f.requireState(txn.commit(), aborted)
 }
 
-func TestUnreadCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
+func TestUnreadCommitIsAbortedOnlyForConflictOrClient(t *testing.T) {
 	for _, testCase := range []struct {
 		isPrepared, isConflict bool
 		expected               api.TransactionState
@@ -90,14 +90,14 @@ func TestUnreadCommitIsSettledOnlyForConflictOrClient(t *testing.T) {
 	}
 }
 
-func TestCommitOfLaggingClientIsSettledAfterIdleTimeout(t *testing.T) {
+func TestCommitOfLaggingClientIsAbortedAfterIdleTimeout(t *testing.T) {
 	f, txn := newPausedFixture(t)
 	txn.prepare()
 	hasForcingQuery := func() bool {
 		return slices.ContainsFunc(f.PeerCalls, func(call servicetest.PeerCall) bool { return call.Request.GetStatus().GetSettle() })
 	}
 	f.advanceTime(api.IdleTimeout - service.SweepInterval)
-	require.False(t, hasForcingQuery(), "a settling query before the idle timeout")
+	require.False(t, hasForcingQuery(), "a forcing query before the idle timeout")
 	f.advanceTime(3 * service.SweepInterval)
-	require.True(t, hasForcingQuery(), "a settling query after the idle timeout")
+	require.True(t, hasForcingQuery(), "a forcing query after the idle timeout")
 }

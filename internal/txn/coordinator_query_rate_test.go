@@ -9,7 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-func TestOnlyLiveHoldersCountTowardHomeQueryLimit(t *testing.T) {
+func TestOnlyLiveHoldersCountTowardCoordinatorQueryLimit(t *testing.T) {
 	f := newFixture(t)
 	var holders []*transaction
 	for index := range 10 * maxCoordinatorQueryCount {

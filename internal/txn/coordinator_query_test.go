@@ -7,7 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
-func TestIdleHolderEndsOnceItsHomeHasEnded(t *testing.T) {
+func TestIdleHolderEndsOnceItsCoordinatorHasEnded(t *testing.T) {
 	for _, state := range []api.TransactionState{aborted, committed, expired} {
 		for _, expiresWhenIdle := range []bool{false, true} {
 			f := newFixture(t)
