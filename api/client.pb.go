@@ -453,7 +453,6 @@ type Request struct {
 	//	*Request_Pin
 	//	*Request_Unpin
 	//	*Request_Locate
-	//	*Request_CheckFinished
 	//	*Request_Release
 	//	*Request_TransferLeader
 	//	*Request_Split
@@ -671,15 +670,6 @@ func (x *Request) GetLocate() *Locate {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Locate); ok {
 			return x.Locate
-		}
-	}
-	return nil
-}
-
-func (x *Request) GetCheckFinished() *CheckFinished {
-	if x != nil {
-		if x, ok := x.Body.(*Request_CheckFinished); ok {
-			return x.CheckFinished
 		}
 	}
 	return nil
@@ -911,10 +901,6 @@ type Request_Locate struct {
 	Locate *Locate `protobuf:"bytes,12,opt,name=locate,proto3,oneof"`
 }
 
-type Request_CheckFinished struct {
-	CheckFinished *CheckFinished `protobuf:"bytes,13,opt,name=check_finished,json=checkFinished,proto3,oneof"`
-}
-
 type Request_Release struct {
 	Release *Release `protobuf:"bytes,14,opt,name=release,proto3,oneof"`
 }
@@ -1015,8 +1001,6 @@ func (*Request_Pin) isRequest_Body() {}
 func (*Request_Unpin) isRequest_Body() {}
 
 func (*Request_Locate) isRequest_Body() {}
-
-func (*Request_CheckFinished) isRequest_Body() {}
 
 func (*Request_Release) isRequest_Body() {}
 
@@ -3037,52 +3021,6 @@ func (*Locate) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
-// Succeeds if no transaction that started before start_time is prepared on the
-// partition. A partition asks this before it deletes old outcomes.
-type CheckFinished struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTime     int64                  `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckFinished) Reset() {
-	*x = CheckFinished{}
-	mi := &file_client_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckFinished) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckFinished) ProtoMessage() {}
-
-func (x *CheckFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckFinished.ProtoReflect.Descriptor instead.
-func (*CheckFinished) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *CheckFinished) GetStartTime() int64 {
-	if x != nil {
-		return x.StartTime
-	}
-	return 0
-}
-
 // Answered with route once node_id leads the partition. The old leader answers
 // NOT_LEADER when it steps down; the resent request succeeds on the new one.
 type TransferLeader struct {
@@ -3094,7 +3032,7 @@ type TransferLeader struct {
 
 func (x *TransferLeader) Reset() {
 	*x = TransferLeader{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3044,7 @@ func (x *TransferLeader) String() string {
 func (*TransferLeader) ProtoMessage() {}
 
 func (x *TransferLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3057,7 @@ func (x *TransferLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeader.ProtoReflect.Descriptor instead.
 func (*TransferLeader) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeader) GetNodeId() uint64 {
@@ -3141,7 +3079,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3091,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3104,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Split) GetKey() []byte {
@@ -3195,7 +3133,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3145,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3158,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveReplica) GetFromNodeId() uint64 {
@@ -3247,7 +3185,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3197,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3210,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTransactions) GetLimit() uint32 {
@@ -3294,7 +3232,7 @@ type ResolveAbsent struct {
 
 func (x *ResolveAbsent) Reset() {
 	*x = ResolveAbsent{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3244,7 @@ func (x *ResolveAbsent) String() string {
 func (*ResolveAbsent) ProtoMessage() {}
 
 func (x *ResolveAbsent) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3257,7 @@ func (x *ResolveAbsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveAbsent.ProtoReflect.Descriptor instead.
 func (*ResolveAbsent) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResolveAbsent) GetPartitionIds() []uint64 {
@@ -3346,7 +3284,7 @@ type GetRoutes struct {
 
 func (x *GetRoutes) Reset() {
 	*x = GetRoutes{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3296,7 @@ func (x *GetRoutes) String() string {
 func (*GetRoutes) ProtoMessage() {}
 
 func (x *GetRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3309,7 @@ func (x *GetRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
 func (*GetRoutes) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRoutes) GetStart() []byte {
@@ -3424,7 +3362,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3374,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3387,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetNodeStatus) GetWithSizes() bool {
@@ -3502,7 +3440,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3452,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3465,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Announce) GetRemovedNodeIds() []uint64 {
@@ -3569,7 +3507,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3519,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3532,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Leave) GetNodeId() uint64 {
@@ -3614,7 +3552,7 @@ type FindSplitKey struct {
 
 func (x *FindSplitKey) Reset() {
 	*x = FindSplitKey{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3564,7 @@ func (x *FindSplitKey) String() string {
 func (*FindSplitKey) ProtoMessage() {}
 
 func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3577,7 @@ func (x *FindSplitKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSplitKey.ProtoReflect.Descriptor instead.
 func (*FindSplitKey) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindSplitKey) GetPartitionId() uint64 {
@@ -3662,7 +3600,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3612,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3625,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{36}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Drain) GetEnabled() bool {
@@ -3708,7 +3646,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xba\x10\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xfd\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3734,8 +3672,7 @@ const file_client_proto_rawDesc = "" +
 	"\x03pin\x18\n" +
 	" \x01(\v2\x0e.handoffdb.PinH\x00R\x03pin\x12(\n" +
 	"\x05unpin\x18\v \x01(\v2\x10.handoffdb.UnpinH\x00R\x05unpin\x12+\n" +
-	"\x06locate\x18\f \x01(\v2\x11.handoffdb.LocateH\x00R\x06locate\x12A\n" +
-	"\x0echeck_finished\x18\r \x01(\v2\x18.handoffdb.CheckFinishedH\x00R\rcheckFinished\x12.\n" +
+	"\x06locate\x18\f \x01(\v2\x11.handoffdb.LocateH\x00R\x06locate\x12.\n" +
 	"\arelease\x18\x0e \x01(\v2\x12.handoffdb.ReleaseH\x00R\arelease\x12D\n" +
 	"\x0ftransfer_leader\x18\x10 \x01(\v2\x19.handoffdb.TransferLeaderH\x00R\x0etransferLeader\x12(\n" +
 	"\x05split\x18\x11 \x01(\v2\x10.handoffdb.SplitH\x00R\x05split\x12;\n" +
@@ -3758,7 +3695,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04body\"\xdf\t\n" +
+	"\x04bodyJ\x04\b\r\x10\x0e\"\xdf\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3932,10 +3869,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05Unpin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\"\b\n" +
-	"\x06Locate\".\n" +
-	"\rCheckFinished\x12\x1d\n" +
-	"\n" +
-	"start_time\x18\x01 \x01(\x03R\tstartTime\")\n" +
+	"\x06Locate\")\n" +
 	"\x0eTransferLeader\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"4\n" +
 	"\x05Split\x12\x10\n" +
@@ -4034,7 +3968,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_client_proto_goTypes = []any{
 	(Permit)(0),                    // 0: handoffdb.Permit
 	(ErrorCode)(0),                 // 1: handoffdb.ErrorCode
@@ -4067,35 +4001,34 @@ var file_client_proto_goTypes = []any{
 	(*Pin)(nil),                    // 28: handoffdb.Pin
 	(*Unpin)(nil),                  // 29: handoffdb.Unpin
 	(*Locate)(nil),                 // 30: handoffdb.Locate
-	(*CheckFinished)(nil),          // 31: handoffdb.CheckFinished
-	(*TransferLeader)(nil),         // 32: handoffdb.TransferLeader
-	(*Split)(nil),                  // 33: handoffdb.Split
-	(*MoveReplica)(nil),            // 34: handoffdb.MoveReplica
-	(*ListTransactions)(nil),       // 35: handoffdb.ListTransactions
-	(*ResolveAbsent)(nil),          // 36: handoffdb.ResolveAbsent
-	(*GetRoutes)(nil),              // 37: handoffdb.GetRoutes
-	(*GetNodeStatus)(nil),          // 38: handoffdb.GetNodeStatus
-	(*Announce)(nil),               // 39: handoffdb.Announce
-	(*Leave)(nil),                  // 40: handoffdb.Leave
-	(*FindSplitKey)(nil),           // 41: handoffdb.FindSplitKey
-	(*Drain)(nil),                  // 42: handoffdb.Drain
-	(*Restore)(nil),                // 43: handoffdb.Restore
-	(*Cut)(nil),                    // 44: handoffdb.Cut
-	(*ResumePartition)(nil),        // 45: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 46: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 47: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 48: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 49: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 50: handoffdb.Bootstrap
-	(*Route)(nil),                  // 51: handoffdb.Route
-	(*Routes)(nil),                 // 52: handoffdb.Routes
-	(*NodeStatus)(nil),             // 53: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 54: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 55: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 56: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 57: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 58: handoffdb.CutReply
-	(*ClusterUpgrade)(nil),         // 59: handoffdb.ClusterUpgrade
+	(*TransferLeader)(nil),         // 31: handoffdb.TransferLeader
+	(*Split)(nil),                  // 32: handoffdb.Split
+	(*MoveReplica)(nil),            // 33: handoffdb.MoveReplica
+	(*ListTransactions)(nil),       // 34: handoffdb.ListTransactions
+	(*ResolveAbsent)(nil),          // 35: handoffdb.ResolveAbsent
+	(*GetRoutes)(nil),              // 36: handoffdb.GetRoutes
+	(*GetNodeStatus)(nil),          // 37: handoffdb.GetNodeStatus
+	(*Announce)(nil),               // 38: handoffdb.Announce
+	(*Leave)(nil),                  // 39: handoffdb.Leave
+	(*FindSplitKey)(nil),           // 40: handoffdb.FindSplitKey
+	(*Drain)(nil),                  // 41: handoffdb.Drain
+	(*Restore)(nil),                // 42: handoffdb.Restore
+	(*Cut)(nil),                    // 43: handoffdb.Cut
+	(*ResumePartition)(nil),        // 44: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 45: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 46: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 47: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 48: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 49: handoffdb.Bootstrap
+	(*Route)(nil),                  // 50: handoffdb.Route
+	(*Routes)(nil),                 // 51: handoffdb.Routes
+	(*NodeStatus)(nil),             // 52: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 53: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 54: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 55: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 56: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 57: handoffdb.CutReply
+	(*ClusterUpgrade)(nil),         // 58: handoffdb.ClusterUpgrade
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -4110,64 +4043,63 @@ var file_client_proto_depIdxs = []int32{
 	28, // 9: handoffdb.Request.pin:type_name -> handoffdb.Pin
 	29, // 10: handoffdb.Request.unpin:type_name -> handoffdb.Unpin
 	30, // 11: handoffdb.Request.locate:type_name -> handoffdb.Locate
-	31, // 12: handoffdb.Request.check_finished:type_name -> handoffdb.CheckFinished
-	23, // 13: handoffdb.Request.release:type_name -> handoffdb.Release
-	32, // 14: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
-	33, // 15: handoffdb.Request.split:type_name -> handoffdb.Split
-	34, // 16: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
-	35, // 17: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
-	43, // 18: handoffdb.Request.restore:type_name -> handoffdb.Restore
-	44, // 19: handoffdb.Request.cut:type_name -> handoffdb.Cut
-	36, // 20: handoffdb.Request.resolve_absent:type_name -> handoffdb.ResolveAbsent
-	37, // 21: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	38, // 22: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	42, // 23: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	39, // 24: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	41, // 25: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	40, // 26: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	45, // 27: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	46, // 28: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	47, // 29: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	48, // 30: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	49, // 31: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	50, // 32: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	11, // 33: handoffdb.Response.error:type_name -> handoffdb.Error
-	19, // 34: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	25, // 35: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	51, // 36: handoffdb.Response.route:type_name -> handoffdb.Route
-	10, // 37: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	52, // 38: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	53, // 39: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	54, // 40: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	55, // 41: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	56, // 42: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	57, // 43: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	58, // 44: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	8,  // 45: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
-	1,  // 46: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	51, // 47: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 48: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 49: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	17, // 50: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	18, // 51: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	12, // 52: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	13, // 53: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	15, // 54: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	16, // 55: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	12, // 56: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	14, // 57: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	13, // 58: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	25, // 59: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 60: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 61: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	16, // 62: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	16, // 63: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
-	59, // 64: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	23, // 12: handoffdb.Request.release:type_name -> handoffdb.Release
+	31, // 13: handoffdb.Request.transfer_leader:type_name -> handoffdb.TransferLeader
+	32, // 14: handoffdb.Request.split:type_name -> handoffdb.Split
+	33, // 15: handoffdb.Request.move_replica:type_name -> handoffdb.MoveReplica
+	34, // 16: handoffdb.Request.list_transactions:type_name -> handoffdb.ListTransactions
+	42, // 17: handoffdb.Request.restore:type_name -> handoffdb.Restore
+	43, // 18: handoffdb.Request.cut:type_name -> handoffdb.Cut
+	35, // 19: handoffdb.Request.resolve_absent:type_name -> handoffdb.ResolveAbsent
+	36, // 20: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	37, // 21: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	41, // 22: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	38, // 23: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	40, // 24: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	39, // 25: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	44, // 26: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	45, // 27: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	46, // 28: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	47, // 29: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	48, // 30: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	49, // 31: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	11, // 32: handoffdb.Response.error:type_name -> handoffdb.Error
+	19, // 33: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	25, // 34: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	50, // 35: handoffdb.Response.route:type_name -> handoffdb.Route
+	10, // 36: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	51, // 37: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	52, // 38: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	53, // 39: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	54, // 40: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	55, // 41: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	56, // 42: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	57, // 43: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	8,  // 44: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
+	1,  // 45: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	50, // 46: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 47: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 48: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	17, // 49: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	18, // 50: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	12, // 51: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	13, // 52: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	15, // 53: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	16, // 54: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	12, // 55: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	14, // 56: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	13, // 57: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	25, // 58: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 59: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 60: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	16, // 61: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	16, // 62: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	58, // 63: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -4191,7 +4123,6 @@ func file_client_proto_init() {
 		(*Request_Pin)(nil),
 		(*Request_Unpin)(nil),
 		(*Request_Locate)(nil),
-		(*Request_CheckFinished)(nil),
 		(*Request_Release)(nil),
 		(*Request_TransferLeader)(nil),
 		(*Request_Split)(nil),
@@ -4221,7 +4152,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   37,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,7 +21,7 @@ var permittedRoles = map[protoreflect.Name][]Role{
 
 	"get_node_status": {RoleReader}, "list_transactions": {RoleReader},
 
-	"check_finished": nil, "transfer_leader": nil, "split": nil, "move_replica": nil, "restore": nil, "drain": nil,
+	"transfer_leader": nil, "split": nil, "move_replica": nil, "restore": nil, "drain": nil,
 	"announce": nil, "find_split_key": nil, "leave": nil, "resume_partition": nil, "abandon_voters": nil,
 	"list_incomplete": nil, "accept_loss": nil, "lock_recovery": nil, "resolve_absent": nil, "bootstrap": nil,
 }

@@ -72,7 +72,7 @@ func (g requestGenerator) drawValue(field protoreflect.FieldDescriptor, zero pro
 func (g requestGenerator) drawRequest() *api.Request {
 	request := &api.Request{}
 	name := drawElement[protoreflect.Name](g, "statement", "statement", "statement", "commit", "commit", "commit", "finish", "release", "finish",
-		"status", "read", "read", "keep_alive", "pin", "unpin", "check_finished", "list_transactions", "drain")
+		"status", "read", "read", "keep_alive", "pin", "unpin", "resolve_absent", "list_transactions", "drain")
 	g.fillMessage(request.ProtoReflect().Mutable(request.ProtoReflect().Descriptor().Fields().ByName(name)).Message())
 	return request
 }

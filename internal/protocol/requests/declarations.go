@@ -34,9 +34,6 @@ var (
 	nodeCommandType        = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent}
 	recoveryType           = Type{Handler: HandlerRecovery, Access: AccessAdminister, classify: classifyAsUrgent}
 
-	// Only nodes of format version 1 sent this request.
-	retiredType = Type{Handler: HandlerNone, Access: AccessAdminister, classify: classifyAsUrgent}
-
 	undeclaredType = Type{Access: AccessAdminister, classify: classifyAsUrgent, validate: refuseUndeclared}
 )
 
@@ -96,8 +93,6 @@ func Describe(request *api.Request) *Type {
 		return &nodeCommandType
 	case *api.Request_LockRecovery, *api.Request_ResumePartition, *api.Request_AbandonVoters, *api.Request_ListIncomplete:
 		return &recoveryType
-	case *api.Request_CheckFinished:
-		return &retiredType
 	}
 	return &undeclaredType
 }

@@ -15,7 +15,7 @@ func TestEveryTypeIsDeclared(t *testing.T) {
 		field, request := fields.Get(index), &api.Request{}
 		request.ProtoReflect().Mutable(field)
 		declared := Describe(request)
-		require.True(t, declared.Handler != HandlerNone || declared == &retiredType, "Describe declares no Handler for %s", field.Name())
+		require.NotEqual(t, HandlerNone, declared.Handler, "Describe declares no Handler for %s", field.Name())
 		require.NotZero(t, declared.Access, "Describe declares no Access for %s", field.Name())
 		require.NotNil(t, declared.classify, "Describe declares no scheduling class for %s", field.Name())
 	}

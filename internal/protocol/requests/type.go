@@ -20,7 +20,7 @@ import (
 type Handler uint8
 
 const (
-	// HandlerNone is that of a request that no component executes.
+	// HandlerNone is that of a request without a declared body.
 	HandlerNone Handler = iota
 
 	// HandlerNode and HandlerRecovery execute the requests without a partition ID.
