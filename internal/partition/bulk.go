@@ -134,7 +134,7 @@ func (w *worker) chargeBulkSince(startTime time.Duration) {
 // visitBulkLimiters calls visit for each healthy follower that is far behind, and makes progress.
 func (l *leader) visitBulkLimiters(visit func(*replication.BulkLimiter)) {
 	l.visitFollowers(func(f *replication.Follower) {
-		isReceivingLog := f.GetMatchIndex() >= l.replica.log.GetRetainedBase() && l.isFarBehind(f.NodeID) && f.GetQuietTickCount() <= int(lagGracePeriod/tickInterval)
+		isReceivingLog := f.GetMatchIndex() >= l.replica.log.GetRetainedBase() && f.IsFarBehind(l.replica.log) && f.GetQuietTickCount() <= int(lagGracePeriod/tickInterval)
 		if peer := l.worker.view[f.NodeID]; (isReceivingLog || l.replica.outgoing.IsPeerReceiving(f.NodeID)) && peer.IsHealthy() && !peer.IsDiskExhausted() {
 			visit(f.GetBulkLimiter())
 		}

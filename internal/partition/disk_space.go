@@ -42,7 +42,7 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 // isReplicating reports whether the voter nodeID can acknowledge new entries.
 func (l *leader) isReplicating(nodeID uint64) bool {
 	needsSnapshot := nodeID != l.worker.nodeID && l.getFollower(nodeID).GetNextIndex() <= l.replica.log.GetRetainedBase()
-	return l.worker.view[nodeID].IsReachable && !l.replica.isLagging(nodeID) && !needsSnapshot
+	return l.worker.view[nodeID].IsReachable && !l.replica.lagging.Contains(nodeID) && !needsSnapshot
 }
 
 // delaysDiskDemotion reports whether an exhausted voter stays a voter until nodeID has caught up.
@@ -50,7 +50,7 @@ func (l *leader) isReplicating(nodeID uint64) bool {
 func (l *leader) delaysDiskDemotion(nodeID uint64) bool {
 	isExhausted := func(id uint64) bool { return l.worker.view[id].IsDiskExhausted() }
 	return nodeID != l.worker.nodeID && slices.ContainsFunc(l.replica.descriptor.Voters, isExhausted) &&
-		l.getFollower(nodeID).GetMatchIndex() > 0 && l.isFarBehind(nodeID)
+		l.getFollower(nodeID).GetMatchIndex() > 0 && l.getFollower(nodeID).IsFarBehind(l.replica.log)
 }
 
 // updateReportedIndex returns the applied index for a Raft message. It stops advancing while a
@@ -89,16 +89,6 @@ func (s *ReplicaStore) isBacklogged() bool { return s.Engine.IsBacklogged() || s
 func (s *ReplicaStore) isCheckpointBehind() bool {
 	nextDuePosition := s.checkpointPosition.Load() + 2*s.Settings.CheckpointBytes
 	return s.isCheckpointing.Load() && s.Log.GetPosition() >= nextDuePosition
-}
-
-// mustSpareDisk reports whether further writes would fill the last space of a voter. It
-// then becomes a learner, which may drop them. Without such writes it stays, so that it
-// receives the deletes. It also stays while another voter is far behind: nothing commits
-// after the demotion until that one has caught up, which can take a snapshot that does not fit.
-func (l *leader) mustSpareDisk(voterID uint64) bool {
-	blocksDemotion := func(id uint64) bool { return id != voterID && id != l.worker.nodeID && l.isFarBehind(id) }
-	return l.worker.view[voterID].IsDiskExhausted() && l.GetDiskShortage().State == api.DiskState_DISK_STATE_NORMAL &&
-		!slices.ContainsFunc(l.replica.descriptor.Voters, blocksDemotion)
 }
 
 func (w *worker) isDiskFull() bool {

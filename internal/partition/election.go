@@ -27,7 +27,7 @@ func (r *replica) scheduleElection() {
 }
 
 func (r *replica) getElectorate() consensus.Electorate {
-	return consensus.Electorate{Partition: r.descriptor, View: r.worker.view, LaggingIDs: r.lagging.nodeIDs}
+	return consensus.Electorate{Partition: r.descriptor, View: r.worker.view, LaggingIDs: r.lagging.ListIDs()}
 }
 
 func (r *replica) campaign() {
@@ -98,7 +98,7 @@ func (r *replica) shouldIgnoreLeader(message consensus.Message) bool {
 		return true
 	}
 	// A learner counts in no quorum, so it can save its remaining disk space.
-	return message.HasEntries() && !r.isVoter() && !r.isLagging(w.nodeID) && w.runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
+	return message.HasEntries() && !r.isVoter() && !r.lagging.Contains(w.nodeID) && w.runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
 }
 
 // campaignIfAsked starts the election of a planned switch once the whole handoff

@@ -18,7 +18,7 @@ func (l *leader) listFollowerLags() (lags []*api.FollowerLag) {
 	appliedIndex := l.replica.getAppliedIndex()
 	l.visitFollowers(func(f *replication.Follower) {
 		isUnreachable := !l.worker.view[f.NodeID].IsReachable
-		isBehind := f.GetMatchIndex() < appliedIndex && (l.isFarBehind(f.NodeID) || f.GetQuietTickCount() > int(lagGracePeriod/tickInterval))
+		isBehind := f.GetMatchIndex() < appliedIndex && (f.IsFarBehind(l.replica.log) || f.GetQuietTickCount() > int(lagGracePeriod/tickInterval))
 		if isUnreachable || isBehind {
 			lags = append(lags, &api.FollowerLag{NodeId: f.NodeID, EntryCount: appliedIndex - min(f.GetMatchIndex(), appliedIndex), Unreachable: isUnreachable})
 		}

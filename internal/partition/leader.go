@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -71,6 +72,7 @@ type leader struct {
 	splitStandby *splitStandby
 	// isChangingMembership is set while a configuration entry is unapplied.
 	isChangingMembership bool
+	links                membership.LinkMonitor
 	// excludedID is the voter whose acknowledgements are ignored, or 0.
 	//
 	// Invariant: each committed entry is on two voters, so one may lose its disk.
@@ -97,7 +99,7 @@ func newLeader(r *replica) *leader {
 	l.switcher = switcher{switchScheduler: &r.worker.switches, source: l}
 	// The followers must exist before the log has the term's first entry.
 	l.visitFollowers(func(*replication.Follower) {})
-	l.excludedID = l.replica.findDepartingVoter(r.listPendingDescriptors()...)
+	l.excludedID = membership.FindDepartingVoter(l.replica.descriptor, r.listPendingDescriptors()...)
 	return l
 }
 

@@ -89,11 +89,11 @@ func (l *leader) observeResponse(nodeID uint64, response consensus.Message, enve
 	}
 	if isVoter := l.replica.descriptor.HasVoter(nodeID); isVoter && f.GetAppliedIndex() == 0 {
 		l.addLaggingVoter(nodeID)
-	} else if !isVoter && l.canChangeMembership() {
+	} else if !isVoter {
 		// The term may end, or another voter fail, before the next tick.
-		l.promoteIfReady(nodeID)
-	} else if isVoter && response.GetKind() == consensus.KindHeartbeatResponse {
-		l.handleLivenessReport(f, envelope.Liveness)
+		l.executePlan(l.planMembership(nodeID, nil))
+	} else if response.GetKind() == consensus.KindHeartbeatResponse {
+		l.handleLivenessReport(nodeID, envelope.Liveness)
 	}
 	return !response.IsRejection()
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
-	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/txn"
@@ -31,11 +30,6 @@ func (l *leader) countLeaders() map[uint64]int {
 		}
 	}
 	return counts
-}
-
-func (l *leader) isFarBehind(nodeID uint64) bool {
-	match := l.getFollower(nodeID).GetMatchIndex()
-	return match < max(l.replica.log.GetBaseIndex(), 1) || l.replica.log.GetBytesAfter(match) > replication.MaxFollowerLagBytes
 }
 
 // chunkBuffer holds the command of a loop's latest handoff chunk. One of the spare buffers would
@@ -89,4 +83,8 @@ func (l *leader) campaignFromTerm(term uint64) {
 
 func (l *leader) dispatchParked() { l.replica.dispatchParked() }
 
-func (l *leader) isLagging(nodeID uint64) bool { return l.replica.isLagging(nodeID) }
+func (l *leader) isLagging(nodeID uint64) bool { return l.replica.lagging.Contains(nodeID) }
+
+func (l *leader) isFarBehind(nodeID uint64) bool {
+	return l.getFollower(nodeID).IsFarBehind(l.replica.log)
+}

@@ -4,6 +4,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -21,7 +22,7 @@ func (r *replica) step(message consensus.Message) {
 	}
 	// Recovery does not ask a voter whose demotion has committed, so no election may
 	// rest on that voter and one other, whose disk could forget the term.
-	if message.GetKind() == consensus.KindVoteResponse && message.GetFrom() == r.findDepartingVoter(r.listPendingDescriptors()...) {
+	if message.GetKind() == consensus.KindVoteResponse && message.GetFrom() == membership.FindDepartingVoter(r.descriptor, r.listPendingDescriptors()...) {
 		return
 	}
 	if r.group.StepMessage(message) {
@@ -178,13 +179,13 @@ func (r *replica) sendRaftMessage(message consensus.Message) {
 	}
 	if message.IsFromLeader() {
 		envelope.ProgressIndex = r.log.ReplicatedIndex
-		envelope.LaggingVoters, envelope.Progress = r.lagging.nodeIDs, r.log.Progress
+		envelope.LaggingVoters, envelope.Progress = r.lagging.ListIDs(), r.log.Progress
 		if r.leader != nil {
 			r.leader.getFollower(message.GetTo()).RecordAnnouncement(r.log.ReplicatedIndex)
 		}
 	}
 	if message.GetKind() == consensus.KindHeartbeatResponse {
-		envelope.Liveness = r.describeLiveness()
+		envelope.Liveness = membership.DescribeLiveness(r.descriptor, r.worker.view)
 	}
 	envelope.Message, envelope.Entries = message.Encode()
 	r.send(message.GetTo(), message.GetConnectionClass(), &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: envelope}})

@@ -79,7 +79,7 @@ func (r *replica) describeLog() *api.RecoveryReply {
 	return &api.RecoveryReply{
 		SenderNonce: r.recovery.nonce, Term: r.log.Term, Last: r.log.GetLastPosition(), CommitIndex: min(r.log.Commit, r.log.GetLastIndex()),
 		Partition: r.descriptor, Pending: r.listPendingDescriptors(), Marked: new(r.isMarked()), IsVoter: r.isVoter(),
-		LaggingVoters: r.lagging.nodeIDs, IsRecovering: !r.group.IsStarted(),
+		LaggingVoters: r.lagging.ListIDs(), IsRecovering: !r.group.IsStarted(),
 		IsUnconfirmedCopy: r.log.IsUnconfirmedCopy, HasDroppedTail: r.log.HasDroppedTail,
 	}
 }

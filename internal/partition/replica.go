@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -35,7 +36,7 @@ type replica struct {
 	election consensus.Election
 	recovery recovery
 	mark     markState
-	lagging  laggingVoters
+	lagging  membership.LaggingVoters
 	// receiveLag is that of a follower.
 	receiveLag receiveLag
 
@@ -70,6 +71,7 @@ type replica struct {
 func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftlog.Log) *replica {
 	r := &replica{worker: w, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
 	r.incoming, r.outgoing = w.snapshots.NewReceiver(r.id, r), w.snapshots.NewSender(r.id)
+	r.lagging = w.replicaStore.laggingVoters.NewList(r.id)
 	r.group = consensus.NewGroup(w.nodeID, r.id, log, r.getAppliedState)
 	r.election = consensus.NewElection(&r.group, &w.elections)
 	r.inheritVote()
@@ -188,7 +190,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
 	status.CommitsPerSecond = new(r.commitRate.GetRate(float64(r.commitCount), r.worker.loop.Now()))
 	isUnreachable := func(nodeID uint64) bool { return !r.worker.view[nodeID].IsReachable }
-	status.MarkedVoters, status.LaggingVoters, status.AwaitsSplit = r.listLostVoters(), r.lagging.nodeIDs, r.findBlockingAncestor() != nil
+	status.MarkedVoters, status.LaggingVoters, status.AwaitsSplit = r.listLostVoters(), r.lagging.ListIDs(), r.findBlockingAncestor() != nil
 	hasSplitOffRows := r.hasSplitOffRows(status.Route.Partition)
 	if hasSplitOffRows || status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
 		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
@@ -252,7 +254,7 @@ func (r *replica) writeReset() {
 func (r *replica) tick() (isBusy bool) {
 	r.commitRate.Observe(float64(r.commitCount), r.worker.loop.Now())
 	isBusy = r.expireParked()
-	isBusy = r.tickLaggingVoters() || isBusy
+	isBusy = r.lagging.Tick(tickInterval, r.leader != nil) || isBusy
 	isBusy = r.tickProgress() || isBusy
 	if !r.group.IsStarted() {
 		return r.tickRecovery() || isBusy

@@ -8,7 +8,6 @@ package partition
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -18,6 +17,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -56,8 +56,7 @@ type ReplicaStore struct {
 	intactRanges       intactRanges
 	recoveryLock       recoveryLock
 	resumptionCheck    atomic.Pointer[resumptionCheck]
-	// laggingVoters holds the non-empty lists of node IDs, by partition ID.
-	laggingVoters sync.Map
+	laggingVoters      membership.LaggingRegistry
 }
 
 // NewReplicaStore loads the replicas from the engine and the log.

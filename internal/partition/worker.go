@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
@@ -68,21 +69,22 @@ type worker struct {
 	dirty, active []*replica
 	hasTickTimer  bool
 
-	logs          *raftlog.Store
-	progress      progressMonitor
-	senders       []env.Sender
-	senderIndex   map[env.Sender]struct{}
-	sendWindows   *replication.Windows
-	bulk          bulkScheduler
-	deferral      outcomeDeferral
-	permits       *admission.Window
-	switches      switchScheduler
-	drain         drainTracker
-	spareBuffers  [][]byte
-	commitDecoder logpb.CommitDecoder
-	snapshots     *raftsnapshot.Service
-	prober        storage.Prober
-	prefetches    *jobqueue.Queue
+	logs           *raftlog.Store
+	progress       progressMonitor
+	senders        []env.Sender
+	senderIndex    map[env.Sender]struct{}
+	sendWindows    *replication.Windows
+	bulk           bulkScheduler
+	deferral       outcomeDeferral
+	permits        *admission.Window
+	switches       switchScheduler
+	drain          drainTracker
+	spareBuffers   [][]byte
+	followerBuffer []membership.FollowerProgress
+	commitDecoder  logpb.CommitDecoder
+	snapshots      *raftsnapshot.Service
+	prober         storage.Prober
+	prefetches     *jobqueue.Queue
 
 	// The pacers space the repetitions of polls of followers and of recovery probes.
 	pollPacer, recoveryPacer pacing.Pacer

@@ -44,9 +44,6 @@ type Follower struct {
 	// isRecovering is set from a recovery probe until the next answer. The follower acknowledges nothing meanwhile.
 	isRecovering bool
 	poll         followerPoll
-	// LinkCutTime is since when the follower has reported all replicas as healthy although the
-	// leader finds one dead, or 0.
-	LinkCutTime time.Duration
 
 	// nextIndex is the first entry to send. Invariant: matchIndex < nextIndex.
 	nextIndex uint64

@@ -1,0 +1,44 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+)
+
+// planDemotion demotes the first voter about which the leader and reporterID agree. It only ends
+// a joint quorum, after which a later report demotes that voter.
+func (p *planner) planDemotion(reporterID uint64, report *peerpb.LivenessReport) (plan Plan) {
+	index := slices.IndexFunc(p.partition.Voters, func(id uint64) bool {
+		return id != reporterID && p.isDemotable(id) && (slices.Contains(report.GetDeadIds(), id) || p.mustSpareDisk(id))
+	})
+	switch {
+	case index < 0:
+	case p.partition.IsJoint():
+		p.dropLeavingReplica(&plan)
+	default:
+		plan.Change = Change{Kind: DemoteVoter, NodeID: p.partition.Voters[index], LeavingID: p.partition.Leaving}
+	}
+	return plan
+}
+
+// isDemotable reports whether the leader's own view calls for the demotion of voterID.
+func (p *planner) isDemotable(voterID uint64) bool {
+	if len(p.partition.Voters) <= minVoterCount || !p.view[voterID].IsDead && !p.mustSpareDisk(voterID) {
+		return false
+	}
+	// A demotion commits only on both remaining voters, even if this one returns meanwhile.
+	awaitsOther := slices.ContainsFunc(p.progress.LaggingIDs, func(id uint64) bool { return id != voterID })
+	return !awaitsOther && p.partition.HasMajorityAfterRemoval(voterID, func(id uint64) bool { return p.view[id].IsHealthy() })
+}
+
+// mustSpareDisk reports whether further writes would fill the last space of a voter. It
+// then becomes a learner, which may drop them. Without such writes it stays, so that it
+// receives the deletes. It also stays while another voter is far behind: nothing commits
+// after the demotion until that one has caught up, which can take a snapshot that does not fit.
+func (p *planner) mustSpareDisk(voterID uint64) bool {
+	blocksDemotion := func(id uint64) bool {
+		return id != voterID && id != p.progress.LeaderID && p.getFollower(id).IsFarBehind
+	}
+	return p.view[voterID].IsDiskExhausted() && !p.progress.HasDiskShortage && !slices.ContainsFunc(p.partition.Voters, blocksDemotion)
+}

@@ -1,0 +1,42 @@
+package membership
+
+// planPromotion promotes the first of learnerIDs that adds to the partition's availability. A
+// voter that has lost data would use up the partition's tolerance for the loss of one disk.
+func (p *planner) planPromotion(learnerIDs ...uint64) (plan Plan) {
+	for _, id := range learnerIDs {
+		switch learner := p.getFollower(id); {
+		case !learner.HasCaughtUp && !p.canPromoteEarly(learner) || learner.HasLostData || !p.isPromotable(id):
+		case learner.AppliedIndex < p.progress.AdditionIndex && !p.partition.HasDemoted(id):
+			// Only a former voter is known to have applied the entry that added it.
+			plan.UnconfirmedIDs = append(plan.UnconfirmedIDs, id)
+		default:
+			plan.Change, plan.IsEarlyPromotion = Change{Kind: PromoteLearner, NodeID: id, LeavingID: p.partition.Leaving}, !learner.HasCaughtUp
+			if p.needsJointQuorum(id) {
+				plan.Change.Kind = EnterJointQuorum
+			}
+			return plan
+		}
+	}
+	return plan
+}
+
+// isPromotable accepts the demoted source of a move only as the third voter, without which the
+// partition would tolerate no failure.
+func (p *planner) isPromotable(learnerID uint64) bool {
+	partition, peer := p.partition, p.view[learnerID]
+	isNeeded := learnerID != partition.Leaving || len(partition.Voters) == minVoterCount && partition.HasDemoted(learnerID)
+	return isNeeded && peer.IsHealthy() && !peer.IsDiskExhausted()
+}
+
+// canPromoteEarly reports whether learner may vote before it has caught up. The two
+// voters remain a majority. A second or a fourth voter would make the quorum larger.
+func (p *planner) canPromoteEarly(learner FollowerProgress) bool {
+	return len(p.partition.Voters) == minVoterCount && learner.HasResponded && (learner.AppliedIndex > 0 || p.partition.HasDemoted(learner.NodeID))
+}
+
+// needsJointQuorum reports whether learnerID would exceed the voter count, in the zone of the leaving voter.
+func (p *planner) needsJointQuorum(learnerID uint64) bool {
+	partition, zone := p.partition, p.policy.Nodes.GetNode(learnerID).GetZone()
+	return len(partition.Voters) == p.policy.VoterCount && partition.HasVoter(partition.Leaving) &&
+		zone != "" && zone == p.policy.Nodes.GetNode(partition.Leaving).GetZone()
+}
