@@ -26,10 +26,12 @@ func (t *Txn) refreshLossCount(p *participant, response *api.Response) {
 	}
 }
 
-// hasStaleRoute reports whether one of participants has not voted, and has a loss count below the router's.
+// hasStaleRoute reports whether one of participants has a loss count below the router's, although
+// that loss has neither expired the transaction nor followed the participant's vote.
 func (t *Txn) hasStaleRoute(participants []*participant) bool {
 	return slices.ContainsFunc(participants, func(p *participant) bool {
-		return (p.vote == nil || p.vote.IsLost()) && t.client.router.GetRoute(p.span.Id).Partition.GetLossCount() > p.lossCount
+		partition := t.client.router.GetRoute(p.span.Id).Partition
+		return partition.GetLossCount() > p.lossCount && t.startTime >= partition.LostBefore && (p.vote == nil || p.vote.IsLost())
 	})
 }
 
