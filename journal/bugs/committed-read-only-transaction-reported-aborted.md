@@ -12,6 +12,6 @@ The client must know of that record, or it reports an unanswered commit as abort
 
 **Cost.** One round trip and one log entry per listed read-only transaction. A leader of an earlier release ignores the flag in a handoff.
 
-**What remains.** A failover between the listing and the commit loses the flag, so the listed ID of a rebuilt transaction still reads as `aborted` (`TestKnownIssueListedReadOnlyCommitIsReportedAsAbortedAfterFailover`). If the answer to a recorded read-only commit never arrives, a client of an earlier release reports an abort while the status is `committed`. No row is affected in either case.
+**A failover** between the listing and the commit lost the flag, so the listed ID still read as `aborted`. A leader now treats every rebuilt context as listed. A client logs the commit if another copy of its first statement may have reached a leader, which also replaces the fence that followed such a commit. Each costs one log entry, only after a fault. `TestListedReaderSeeds` finds the removal of either within 2 seeds.
 
 **Test.** `TestIDIsZeroAfterUnrecordedCommit` in `client`, `internal/txn/read_only_status_test.go`, and `record_request_test.go` in both packages.

@@ -29,3 +29,5 @@ These other signs of a released client's resent commit were rejected by reasonin
 [`Inspect`](lost-commit-inspected-as-undecided.md) had the same fault as `GetStatus`.
 
 **Tests.** `TestLostCommitOfClientWithFastClockIsReportedExpired`, `TestLostVoteForClientWithFastClockIsReportedExpired` and `TestLostCommitOfClientWithFastClockIsNotExecutedAgain` fail without the fixes. `TestRedirectedCommitOfClientThatMissedLossSucceeds` and `TestGatewayThatWasIdleDuringLossCommitsAfterIt` check that stale routes cost nothing.
+
+[Loss counts](../loss-counts.md) have since closed what remained for current clients, and replaced the expected-failure tests.

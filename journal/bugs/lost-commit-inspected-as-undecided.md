@@ -15,3 +15,5 @@ Answering with the state `expired` was rejected by reasoning. Leaders send the s
 **What remains.** A client of format version 1 or 2 ignores the flag, and its `Inspect` equals the query of its gateway. `TestKnownIssueLostCommitOfReleasedClientWithFastClockIsInspectedAsUndecided` shows that.
 
 **Tests.** `TestLostCommitOfClientWithFastClockIsInspectedAsExpired` and `TestLostVoteForClientWithFastClockIsInspectedAsExpired` fail without the fix. `TestInspectionAfterLossDoesNotEndUntaggedTransaction` checks that the query changes nothing.
+
+[Loss counts](../loss-counts.md) have since closed what remained for current clients, and replaced the expected-failure tests.

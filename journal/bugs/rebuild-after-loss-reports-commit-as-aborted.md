@@ -7,3 +7,5 @@
 - **Fix:** a statement that follows a commit carries that commit's age, and a detached statement its flag. Every request is checked before it runs, also in an aborted context. A prepared participant's query is checked whether or not a context exists. A child inherits its parent's purge limit.
 - **What remains:** since a [later fix](lost-commit-inspected-as-undecided.md), `Inspect` answers `undecided` for such a lost commit only in a client of format version 1 or 2 (`TestKnownIssueLostCommitOfReleasedClientWithFastClockIsInspectedAsUndecided`).
 - **Tests:** `TestRebuildAfterLostCommitOfClientWithFastClockIsExpired`, `TestLateStatementDoesNotAbortLostCommitOfClientWithFastClock`, `TestSlowClientDoesNotSkipRetentionAfterLossAndSplit` and `TestContextAfterLossDoesNotProveAbort` fail without the fixes.
+
+[Loss counts](../loss-counts.md) have since closed what remained for current clients, and replaced the expected-failure tests.

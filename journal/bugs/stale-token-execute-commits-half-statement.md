@@ -10,6 +10,6 @@ Found by a model tester, on real processes.
 
 **Cost.** One comparison per request.
 
-**What remains.** A caller that breaks rule 3, and changes an unanswered `Execute`, is noticed only if some partition receives both versions. In `TestKnownIssueChangedUnansweredStatementIsNotDetected`, the first version's request to the home is lost, and only the second version commits. With only the responses lost, the home refused the second.
+A caller that changes an unanswered `Execute` has [its own entry](changed-unanswered-execute.md).
 
 **Test.** `TestSecondStatementFromOneTokenAbortsItsTransaction` in `internal/txn`.

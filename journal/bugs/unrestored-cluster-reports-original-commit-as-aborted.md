@@ -10,6 +10,6 @@
 
 **Cost.** A client of format version 1 gets `expired` for a lost commit whose home has no rows. Such a query reads one row on the loop.
 
-**What remains.** A home that still has rows answers `aborted` (`TestKnownIssueRestoreTargetWithRowsReportsForeignTransactionAsAborted`).
+**A home with rows** still answered `aborted`, which in a disaster invites a second payment. Clients of format version 1 are no longer served, so the test for rows is gone, and a cluster founded at that version uses the tag of its adopted identity. An ID without the tag and without a record is `expired`, except to a prepared participant (`TestClusterWithRowsReportsForeignTransactionAsExpired`).
 
-**Test.** `TestEmptyClusterDoesNotReportCommitOfAnotherAsAborted` in `e2e` failed before the fix. The reproduction passes.
+**Test.** `TestClusterDoesNotReportCommitOfAnotherAsAborted` in `e2e` failed before the fix. The reproduction passes.

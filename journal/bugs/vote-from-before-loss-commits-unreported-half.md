@@ -9,3 +9,5 @@
 - **Cost:** One more lookup in the directory for each other participant of a prepare. The command reads the retained outcomes twice, the second time while the partitions serve.
 - **What remains:** If the client's clock is ahead by more than the outage lasted, its commit is refused only by its age, which a released client's resent copy lacks. The second read also omits such an ID while it is only prepared.
 - **Tests:** `TestVoteFromBeforeLossCommitsNothingAfterRecovery` and `TestReportListsPaymentThatPreparedAfterItsFirstRead`. In the reproduction, the payment now aborts in one variant, and is listed in the other.
+
+[Loss counts](../loss-counts.md) have since closed what remained for current clients, and replaced the expected-failure tests.

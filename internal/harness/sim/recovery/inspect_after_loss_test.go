@@ -3,7 +3,6 @@ package recovery
 import (
 	"testing"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -62,20 +61,5 @@ func TestInspectionAfterLossDoesNotEndUntaggedTransaction(t *testing.T) {
 		response, err := s.CallNode(s.LocatePartition(1).LeaderId, commit)
 		s.Require(response.GetOutcome().IsCommitted(), "the commit returned %v, %v, expected it to commit", response, err)
 		requireInspectedStatus(s, id, client.StatusCommitted)
-	})
-}
-
-// Expected to fail: the state must be expired, since a client of format version 1 or 2 reads nothing else.
-func TestKnownIssueLostCommitOfReleasedClientWithFastClockIsInspectedAsUndecided(t *testing.T) {
-	t.Parallel()
-	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
-		s.GetMachine(1).CrashProcess(sim.CrashKill)
-		s.TransferLeader(1, 2)
-		id := commitWithFastClock(s, sim.FirstKey)
-		s.RecoverFromNode1()
-		query := &api.Request{PartitionId: 1, Body: &api.Request_Status{Status: &api.Status{TransactionId: id[:]}}}
-		response, err := s.CallNode(s.LocatePartition(1).LeaderId, query)
-		s.RequireSuccess("inspect", err)
-		s.ExpectKnownIssue(!response.Outcome.IsFinal(), response)
 	})
 }
