@@ -9,4 +9,3 @@ plugins:
   - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto]
     out: .
     opt: [module=github.com/handoffdb/handoffdb, features=marshal+unmarshal+unmarshal_unsafe+size]
-    exclude_types: [handoffdb.gateway.v1]

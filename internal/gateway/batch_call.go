@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 )
 
@@ -20,6 +20,7 @@ type batchService struct {
 	config      Config
 	methods     map[string]unaryMethod
 	interceptor grpc.UnaryServerInterceptor
+	workers     workerPool
 	// accepting ends when the gateway begins to stop.
 	accepting context.Context
 }
@@ -33,6 +34,7 @@ func newBatchService(accepting context.Context, config Config, methods []grpc.Me
 	s := &batchService{
 		service: &service{getClient: config.getClientOfCall, getRoute: config.GetRoute},
 		config:  config, methods: map[string]unaryMethod{}, interceptor: config.newUnaryInterceptor(), accepting: accepting,
+		workers: workerPool{ctx: accepting, tasks: make(chan func())},
 	}
 	for _, method := range methods {
 		s.methods[method.MethodName] = unaryMethod{"/" + gatewayapi.Gateway_ServiceDesc.ServiceName + "/" + method.MethodName, method.Handler}
@@ -102,7 +104,7 @@ func (s *batchService) invokeMethod(ctx context.Context, call *batchedCall, requ
 		return err
 	}
 	response := untyped.(*meteredResponse)
-	call.result.Response, err = proto.Marshal(response.message)
+	call.result.Response, err = api.AppendMessage(nil, response.message)
 	if response.message = nil; response.share != nil {
 		call.reservation = response
 	}

@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
@@ -89,7 +88,7 @@ func (b *batchStream) startCall(request *gatewayapi.Call) error {
 		return cmp.Or(b.endErr, newDecodingError(fmt.Errorf("call has id %d, which is that of a running call", request.Id)))
 	}
 	ctx, b.cancelByID[request.Id] = newCallContext(ctx, request.TimeoutMs)
-	go func() { b.completeCall(b.service.executeCall(ctx, request)) }()
+	b.service.workers.startTask(func() { b.completeCall(b.service.executeCall(ctx, request)) })
 	return nil
 }
 
@@ -139,7 +138,7 @@ func (b *batchStream) sendResults() {
 	for call := range b.completed {
 		<-b.connection.batchSlots
 		message.Results = append(message.Results, &call.result)
-		messageBytes += proto.Size(&call.result)
+		messageBytes += call.result.SizeVT()
 		response := call.reservation
 		if response == nil {
 			if len(b.completed) > 0 && messageBytes < api.LargeMessageBytes {

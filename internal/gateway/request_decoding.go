@@ -40,7 +40,12 @@ func newDecodingError(cause error) error {
 	return status.Errorf(codes.Internal, "decode the request: %v", cause)
 }
 
+// decodeInto may make request refer to encoded. The generated decoder is faster, but refuses a
+// field of the wrong type, which must be kept as an unknown one to abort its transaction.
 func (encoded encodedRequest) decodeInto(request proto.Message) error {
+	if generated, isGenerated := request.(interface{ UnmarshalVTUnsafe([]byte) error }); isGenerated && generated.UnmarshalVTUnsafe(encoded) == nil {
+		return nil
+	}
 	if err := proto.Unmarshal(encoded, request); err != nil {
 		return newDecodingError(err)
 	}
