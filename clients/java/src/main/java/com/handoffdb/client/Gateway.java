@@ -1,0 +1,68 @@
+package com.handoffdb.client;
+
+import io.grpc.ManagedChannel;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** The connection to one gateway, and its health. It is thread-safe. */
+final class Gateway {
+  /** The states of a gateway, from the most to the least preferred. */
+  enum Health {
+    SERVING,
+    /** It answers, but is drained or has recently left a call unanswered. */
+    DEGRADED,
+    SILENT,
+    DISCONNECTED;
+
+    boolean isResponsive() {
+      return this == SERVING || this == DEGRADED;
+    }
+  }
+
+  private static final long DEGRADATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  final String address;
+  final ManagedChannel channel;
+  final HealthProbe probe;
+  private final Executor sender;
+  private volatile BatchStream stream;
+  private volatile long degradationEndTime = System.nanoTime();
+
+  Gateway(String address, ManagedChannel channel, Executor sender) {
+    this.address = address;
+    this.channel = channel;
+    this.sender = sender;
+    probe = new HealthProbe(channel);
+    stream = BatchStream.open(channel, sender, probe::recordMessage);
+  }
+
+  BatchStream getStream() {
+    return stream;
+  }
+
+  Health getHealth() {
+    if (!stream.isOpen()) {
+      return Health.DISCONNECTED;
+    }
+    if (probe.isSilent()) {
+      return Health.SILENT;
+    }
+    boolean isDegraded = !probe.isServing() || System.nanoTime() - degradationEndTime < 0;
+    return isDegraded ? Health.DEGRADED : Health.SERVING;
+  }
+
+  /** Records an unanswered call. A node that is cut off from its peers passes health checks. */
+  void markDegraded() {
+    degradationEndTime = System.nanoTime() + DEGRADATION_NANOS;
+  }
+
+  /** Replaces a stream that has ended, or checks the health. One thread calls it periodically. */
+  void maintainConnection() {
+    if (stream.getEndReason() != null) {
+      channel.resetConnectBackoff();
+      stream = BatchStream.open(channel, sender, probe::recordMessage);
+    } else if (stream.isOpen()) {
+      probe.checkIfDue();
+    }
+  }
+}

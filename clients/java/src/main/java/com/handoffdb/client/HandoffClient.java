@@ -1,0 +1,185 @@
+package com.handoffdb.client;
+
+import com.google.protobuf.ByteString;
+import handoffdb.gateway.v1.GatewayGrpc;
+import handoffdb.gateway.v1.GatewayOuterClass.GetRequest;
+import handoffdb.gateway.v1.GatewayOuterClass.GetResponse;
+import handoffdb.gateway.v1.GatewayOuterClass.GetStatusRequest;
+import handoffdb.gateway.v1.GatewayOuterClass.OpenSnapshotRequest;
+import handoffdb.gateway.v1.GatewayOuterClass.ScanRequest;
+import handoffdb.gateway.v1.GatewayOuterClass.ScanResponse;
+import io.grpc.Deadline;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A connection to a cluster. Create one per process: it is thread-safe, and coalesces the calls of
+ * all threads. Each method blocks for at most 30 seconds, or as set by {@link #withTimeout}.
+ */
+public final class HandoffClient implements AutoCloseable {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final GatewayPool gateways;
+  private final GatewayTransaction.Environment environment;
+  private final Duration timeout;
+
+  private HandoffClient(
+      GatewayPool gateways, GatewayTransaction.Environment environment, Duration timeout) {
+    this.gateways = gateways;
+    this.environment = environment;
+    this.timeout = timeout;
+  }
+
+  /**
+   * Returns once one gateway has answered. The others are connected in the background.
+   *
+   * @throws UnavailableException if every gateway has failed
+   */
+  public static HandoffClient connect(ClientConfig config) {
+    GatewayPool gateways = GatewayPool.connect(config);
+    var environment = new GatewayTransaction.Environment(
+        new CallExecutor(gateways), new RouteCache(), config.transactionTimeout);
+    return new HandoffClient(gateways, environment, DEFAULT_TIMEOUT);
+  }
+
+  /** Returns a view with another timeout. It shares the connections, so closing it closes both. */
+  public HandoffClient withTimeout(Duration timeout) {
+    return new HandoffClient(gateways, environment, ClientConfig.validateTimeout(timeout));
+  }
+
+  /**
+   * Calls {@code body} in a transaction, commits it and returns the result of {@code body}. If
+   * {@code body} throws, the transaction is rolled back.
+   *
+   * <p>After a {@link RetryableException} it calls {@code body} again, while the timeout leaves
+   * time. A rerun keeps the age of the first attempt, so it eventually wins every lock conflict. A
+   * transaction that may have committed is never rerun.
+   *
+   * @throws OutcomeUnknownException if the transaction may have committed, even if {@code body}
+   *     has caught that exception
+   */
+  public <T, E extends Exception> T runTransaction(TransactionBody<T, E> body) throws E {
+    long startTime = System.nanoTime();
+    Deadline deadline = newDeadline();
+    Backoff backoff = new Backoff(deadline);
+    while (true) {
+      Transaction transaction =
+          new Transaction(new TransactionDriver(environment, () -> deadline, startTime));
+      try (transaction) {
+        T result = body.run(transaction);
+        if (!transaction.isCommitted()) {
+          transaction.commit();
+        }
+        return result;
+      } catch (Exception e) {
+        // The transaction's own state decides: body may throw the exception of another one.
+        RuntimeException endCause = transaction.getEndCause();
+        if (endCause instanceof OutcomeUnknownException && endCause != e) {
+          endCause.addSuppressed(e);
+          throw endCause;
+        }
+        if (!(endCause instanceof RetryableException retryable)
+            || !backoff.waitForNextAttempt(retryable.getRetryAfter())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Starts a transaction that the caller must commit or close. Each call has its own timeout. */
+  public Transaction beginTransaction() {
+    return new Transaction(
+        new TransactionDriver(environment, this::newDeadline, System.nanoTime()));
+  }
+
+  /** Commits like {@link #apply(List)}. */
+  public void apply(Operation... operations) {
+    apply(List.of(operations));
+  }
+
+  /** Commits {@code operations} atomically, in one call. It reruns like {@link #runTransaction}. */
+  public void apply(List<Operation> operations) {
+    runTransaction(transaction -> {
+      transaction.commit(operations);
+      return null;
+    });
+  }
+
+  /** Returns the latest committed value of {@code key}. It is linearizable, and takes no lock. */
+  public Optional<ByteString> get(ByteString key) {
+    GetResponse response = executeRead(new UnaryRequest<>(GatewayGrpc.getGetMethod(),
+        GetRequest.newBuilder().setKey(key).build(), environment.routes().findRoute(key), null));
+    return response.getFound() ? Optional.of(response.getValue()) : Optional.empty();
+  }
+
+  /**
+   * Returns the first {@code limit} rows of {@code range} as of one instant, without locks. For a
+   * range that does not fit in memory, use {@link #openSnapshot}.
+   */
+  public List<Row> scan(KeyRange range, int limit) {
+    if (limit < 1) {
+      throw new IllegalArgumentException("limit is " + limit + ", expected at least 1");
+    }
+    ScanRequest request = ScanRequest.newBuilder().setRange(range.toMessage(limit)).build();
+    List<ScanResponse> pages = executeRead((gateway, deadline) ->
+        GrpcCalls.startCall(gateway.channel, GatewayGrpc.getScanMethod(), request, deadline));
+    return pages.stream()
+        .flatMap(page -> page.getRowsList().stream())
+        .map(Row::fromMessage)
+        .toList();
+  }
+
+  /**
+   * Returns a view of {@code range} that includes every commit acknowledged before the call, and
+   * none that begins after it has returned. It expires after {@code lifetime}, at most 24 hours.
+   */
+  public Snapshot openSnapshot(KeyRange range, Duration lifetime) {
+    OpenSnapshotRequest request = OpenSnapshotRequest.newBuilder()
+        .setStart(range.start())
+        .setEnd(range.end())
+        .setTimeoutMs((int) ClientConfig.validateTimeout(lifetime).toMillis())
+        .build();
+    var response = executeRead(new UnaryRequest<>(GatewayGrpc.getOpenSnapshotMethod(), request));
+    return new Snapshot(this, response.getSnapshotToken());
+  }
+
+  /** Returns a final status. It aborts an undecided transaction, so no late commit can follow. */
+  public TransactionStatus getStatus(String transactionId) {
+    return queryStatus(transactionId, false);
+  }
+
+  /** Returns the status like {@link #getStatus}, but does not abort an undecided transaction. */
+  public TransactionStatus inspectStatus(String transactionId) {
+    return queryStatus(transactionId, true);
+  }
+
+  private TransactionStatus queryStatus(String transactionId, boolean inspect) {
+    GetStatusRequest request =
+        GetStatusRequest.newBuilder().setTransactionId(transactionId).setInspect(inspect).build();
+    return TransactionStatus.fromMessage(
+        executeRead(new UnaryRequest<>(GatewayGrpc.getGetStatusMethod(), request)).getStatus());
+  }
+
+  /** Closes the connections. Calls in progress fail, and open transactions time out. */
+  @Override
+  public void close() {
+    gateways.close();
+  }
+
+  <R> R executeRead(Request<R> request) {
+    try {
+      return environment.executor().executeRequest(request, newDeadline());
+    } catch (CallFailure failure) {
+      throw failure.convertForRead();
+    }
+  }
+
+  private Deadline newDeadline() {
+    if (gateways.isClosed()) {
+      throw new UnavailableException("the client is closed", null);
+    }
+    return Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+}

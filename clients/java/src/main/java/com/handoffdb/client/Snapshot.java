@@ -1,0 +1,71 @@
+package com.handoffdb.client;
+
+import com.google.protobuf.ByteString;
+import handoffdb.gateway.v1.GatewayGrpc;
+import handoffdb.gateway.v1.GatewayOuterClass;
+import handoffdb.gateway.v1.GatewayOuterClass.CloseSnapshotRequest;
+import handoffdb.gateway.v1.GatewayOuterClass.ReadSnapshotRequest;
+import handoffdb.gateway.v1.GatewayOuterClass.ReadSnapshotResponse;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+
+/**
+ * A read-only view of a key range at one instant. It takes no locks, survives the failure of
+ * gateways and leaders, and is thread-safe. Close it promptly, since the partitions of its range
+ * retain overwritten rows meanwhile. After its timeout, reads throw {@link
+ * SnapshotExpiredException}.
+ */
+public final class Snapshot implements AutoCloseable {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final HandoffClient client;
+  private final ByteString token;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  Snapshot(HandoffClient client, ByteString token) {
+    this.client = client;
+    this.token = token;
+  }
+
+  /** Reads {@code key}, which must be inside the snapshot's range. */
+  public Optional<ByteString> get(ByteString key) {
+    return readPage(ReadSnapshotRequest.newBuilder().setKey(key)).rows().stream()
+        .findFirst()
+        .map(GatewayOuterClass.Row::getValue);
+  }
+
+  /**
+   * Returns the rows of {@code range}, which must be inside the snapshot's range, in key order. The
+   * stream fetches them a page at a time.
+   */
+  public Stream<Row> scan(KeyRange range) {
+    return Pages.streamRows(
+        range, bounds -> readPage(ReadSnapshotRequest.newBuilder().setRange(bounds)));
+  }
+
+  private Pages.Page readPage(ReadSnapshotRequest.Builder request) {
+    if (isClosed.get()) {
+      throw new IllegalStateException("the snapshot is closed");
+    }
+    ReadSnapshotResponse response = client.executeRead(new UnaryRequest<>(
+        GatewayGrpc.getReadSnapshotMethod(), request.setSnapshotToken(token).build()));
+    return new Pages.Page(response.getRowsList(), response.getResumeKey());
+  }
+
+  /** Releases the snapshot. It waits for at most a second, and never throws. */
+  @Override
+  public void close() {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    var request = CloseSnapshotRequest.newBuilder().setSnapshotToken(token).build();
+    try {
+      client.withTimeout(CLOSE_TIMEOUT)
+          .executeRead(new UnaryRequest<>(GatewayGrpc.getCloseSnapshotMethod(), request));
+    } catch (HandoffException expected) {
+      // The snapshot's timeout releases it.
+    }
+  }
+}
