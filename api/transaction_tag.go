@@ -24,15 +24,6 @@ func NewTransactionTag(identity ClusterIdentity) TransactionTag {
 	return TransactionTag(digest.Sum64() | 1)
 }
 
-// GetFoundingTag returns 0 for a cluster that was founded at format version 1, where
-// clients of every version may have started transactions without the tag.
-func (r *ClusterRecord) GetFoundingTag() TransactionTag {
-	if r.GetLineage() != "" {
-		return 0
-	}
-	return NewTransactionTag(r.GetClusterIdentity())
-}
-
 // Mark returns id with the tag.
 func (t TransactionTag) Mark(id TransactionID) TransactionID {
 	if t == 0 {

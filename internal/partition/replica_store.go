@@ -36,8 +36,6 @@ type Config struct {
 	JoinAddresses []string
 	Directory     *directory.Directory
 	Metrics       *metrics.Counters
-	// FoundingTag is txn.Resources.FoundingTag.
-	FoundingTag api.TransactionTag
 }
 
 // ReplicaStore is all replicas of a node.

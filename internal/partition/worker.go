@@ -105,7 +105,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 			Environment: service.Environment{
 				Settings: replicaStore.Settings.Settings, Loop: loop, Runtime: replicaStore.Runtime, Metrics: replicaStore.Metrics,
 			},
-			FoundingTag: replicaStore.FoundingTag, InputLag: replicaStore.InputLag,
+			InputLag: replicaStore.InputLag,
 		},
 		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), emptyLogs: make(map[uint64]*raftlog.Log), senderIndex: make(map[env.Sender]struct{}),

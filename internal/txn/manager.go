@@ -21,8 +21,6 @@ import (
 // Resources are shared by the Managers of one event loop.
 type Resources struct {
 	service.Environment
-	// FoundingTag is the cluster's tag if it has had one since its founding, and otherwise 0.
-	FoundingTag api.TransactionTag
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
 	// InputLag covers all clients of the node. It may be nil.

@@ -145,7 +145,7 @@ func (s *Script) CommitKeys(keys ...[]byte) client.TransactionID {
 }
 
 func (s *Script) NewPutCommit(value string) (client.TransactionID, *api.Request) {
-	id := s.GetMachine(1).Process.Node.GetClusterRecord().GetFoundingTag().Mark(api.NewTransactionID(s.Control.GetWallTime(), 1, 1))
+	id := api.NewTransactionTag(s.GetMachine(1).Process.Node.GetClusterRecord().GetClusterIdentity()).Mark(api.NewTransactionID(s.Control.GetWallTime(), 1, 1))
 	return id, &api.Request{PartitionId: 1, RangeGeneration: 1, Body: &api.Request_Commit{Commit: &api.Commit{
 		Header: &api.TransactionHeader{Id: id[:], Sequence: 1, TimeoutMs: 60_000}, Participants: []uint64{1},
 		Mutations: []*api.Mutation{{Key: FirstKey, Value: []byte(value)}},

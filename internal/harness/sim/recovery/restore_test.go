@@ -151,7 +151,7 @@ func TestRestoreOntoFullDisksFailsWithReason(t *testing.T) {
 func TestClusterWithRowsReportsForeignTransactionAsExpired(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
-		foreignTag := s.GetMachine(1).Process.Node.GetClusterRecord().GetFoundingTag() ^ 1
+		foreignTag := api.NewTransactionTag(s.GetMachine(1).Process.Node.GetClusterRecord().GetClusterIdentity()) ^ 1
 		newForeignID := func() client.TransactionID {
 			return foreignTag.Mark(api.NewTransactionID(s.Control.GetWallTime(), 1, 1))
 		}
