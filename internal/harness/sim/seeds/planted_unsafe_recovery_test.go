@@ -25,7 +25,7 @@ var plantedSplitOffRowsBugs = []plantedBug{
 		"if !resumption.HasAncestorSource() {",
 		"if true {",
 	}}},
-	{"a record of the parent that vouches for split-off rows", "admin/lost_descendants.go", []replacement{{
+	{"a record of the parent that vouches for split-off rows", "admin/unsaferecovery/lost_descendants.go", []replacement{{
 		"if recovery.deletesSource &&",
 		"if false &&",
 	}}},
