@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/server"
 )
 
@@ -61,7 +62,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 
 	settings := &config.Node.Settings
 	*settings = partition.DefaultSettings()
-	flags.DurationVar(&settings.DrainWindow, "drain-window", settings.DrainWindow, fmt.Sprintf("how long a planned switch lets short transactions finish while new ones wait, at most %v", partition.MaxDrainWindow))
+	flags.DurationVar(&settings.DrainWindow, "drain-window", settings.DrainWindow, fmt.Sprintf("how long a planned switch lets short transactions finish while new ones wait, at most %v", handoff.MaxDrainWindow))
 	flags.DurationVar(&settings.Retention, "retention", settings.Retention, "how long the outcome of a transaction can be queried")
 	flags.BoolVar(&settings.DisableHandoff, "no-handoff", false, "drop open transactions in a planned switch, as a baseline for measurements")
 	f.registerPlacement(command)
@@ -127,8 +128,8 @@ func (f *serverFlags) checkValues() error {
 		return errors.New("--data-dir is empty")
 	case config.Node.LoopCount < 1 || config.Node.LoopCount > maxLoopCount:
 		return fmt.Errorf("--loops is %d, expected 1 to %d", config.Node.LoopCount, maxLoopCount)
-	case config.Node.Settings.DrainWindow < 0 || config.Node.Settings.DrainWindow > partition.MaxDrainWindow:
-		return fmt.Errorf("--drain-window is %v, expected 0 to %v", config.Node.Settings.DrainWindow, partition.MaxDrainWindow)
+	case config.Node.Settings.DrainWindow < 0 || config.Node.Settings.DrainWindow > handoff.MaxDrainWindow:
+		return fmt.Errorf("--drain-window is %v, expected 0 to %v", config.Node.Settings.DrainWindow, handoff.MaxDrainWindow)
 	case config.Node.Settings.Retention <= 0:
 		return fmt.Errorf("--retention is %v, expected more than 0", config.Node.Settings.Retention)
 	case config.Placement.ReplaceAfter <= 0 || config.Placement.Interval <= 0:

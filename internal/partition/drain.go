@@ -4,12 +4,8 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
-	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 )
-
-// maxDrainCopyCount is how many copies of one partition's handoff count as the progress of
-// a shutdown drain. A switch that always fails would otherwise keep the node running.
-const maxDrainCopyCount = 3
 
 // DrainStatus is the work that a node has to finish before it stops.
 type DrainStatus struct {
@@ -20,21 +16,6 @@ type DrainStatus struct {
 	// BacklogEntryCount is the number of entries, up to the ends of finished handoffs, that
 	// other healthy replicas lack. Without this node, commits would wait for those entries.
 	BacklogEntryCount uint64
-}
-
-// drainTracker records the handoffs of one worker for its DrainStatus.
-type drainTracker struct {
-	handoffsByPartitionID map[uint64]trackedHandoff
-	chunkCount            int
-}
-
-type trackedHandoff struct {
-	// lastIndex is that of the latest chunk. byteCount is the size of its handoff, and of
-	// the earlier ones that a replica lacked when it began.
-	lastIndex uint64
-	byteCount int
-	// copyCount is the number of handoffs that this node has begun since ReplicaStore.StartShutdown.
-	copyCount int
 }
 
 // StartShutdown makes the replicas decline the leaderships that are handed to them.
@@ -59,17 +40,16 @@ func (s *ReplicaStore) CollectDrainStatus(done func(DrainStatus)) {
 
 // getDrainStatus omits a backlog of at most one chunk, which delays no commit noticeably.
 func (w *worker) getDrainStatus() DrainStatus {
-	status, backlogBytes := DrainStatus{ChunkCount: w.drain.chunkCount}, 0
+	status, backlogBytes := DrainStatus{ChunkCount: w.drain.GetChunkCount()}, 0
 	isUnhealthy := func(nodeID uint64) bool { return !w.view[nodeID].IsHealthy() }
 	for _, r := range w.replicas.Members() {
-		handoff := w.drain.handoffsByPartitionID[r.id]
-		lastIndex := min(handoff.lastIndex, r.log.GetLastIndex())
+		entryCount, byteCount := w.drain.GetBacklog(r.id, r.log)
 		switch {
 		case r.isCounted || r.group.GetRole() == consensus.RoleCandidate && r.canReachQuorum():
 			status.LeaderCount++
-		case r.log.ReplicatedIndex < lastIndex && r.isVoter() && !slices.ContainsFunc(r.descriptor.ListReplicas(), isUnhealthy):
-			status.BacklogEntryCount += lastIndex - r.log.ReplicatedIndex
-			backlogBytes += handoff.byteCount
+		case entryCount > 0 && r.isVoter() && !slices.ContainsFunc(r.descriptor.ListReplicas(), isUnhealthy):
+			status.BacklogEntryCount += entryCount
+			backlogBytes += byteCount
 		}
 	}
 	if backlogBytes <= w.resources.Settings.BulkBytes {
@@ -78,25 +58,6 @@ func (w *worker) getDrainStatus() DrainStatus {
 	return status
 }
 
-// trackChunk records that chunk is in the log at index. isOwn is set for a proposal of this node.
-func (r *replica) trackChunk(chunk *logpb.HandoffChunk, index uint64, isOwn bool) {
-	w := r.worker
-	handoff := w.drain.handoffsByPartitionID[r.id]
-	// Switches between other nodes must not prolong a drain.
-	if len(chunk.Contexts) == 0 || !isOwn && (index <= handoff.lastIndex || w.view[w.nodeID].IsDraining) {
-		return
-	}
-	if chunk.First && r.log.ReplicatedIndex >= handoff.lastIndex {
-		handoff.byteCount = 0
-	}
-	handoff.lastIndex, handoff.byteCount = index, handoff.byteCount+len(chunk.Contexts)
-	if isOwn && w.replicaStore.isStopping.Load() {
-		if chunk.First {
-			handoff.copyCount++
-		}
-		if handoff.copyCount <= maxDrainCopyCount {
-			w.drain.chunkCount++
-		}
-	}
-	w.drain.handoffsByPartitionID[r.id] = handoff
+func (r *replica) locateChunk(index uint64) handoff.ChunkPosition {
+	return handoff.ChunkPosition{PartitionID: r.id, Index: index, ReplicatedIndex: r.log.ReplicatedIndex}
 }

@@ -158,9 +158,9 @@ func (l *leader) interceptNewerTerm(message consensus.Message) (isDropped bool) 
 	case l.manager == nil:
 		// The sender's next message finds this leader serving, if the other voters follow it.
 		return l.isConsumingHandoff()
-	case l.switcher.isInPhase(phaseSealed):
+	case l.switcher.IsSealed():
 		// A sealed switch ends with the target's campaign, or with its own timeout.
-		return !l.switcher.isTarget(message.GetFrom())
+		return !l.switcher.IsTarget(message.GetFrom())
 	}
 	l.startTermAfter(senderTerm)
 	return true

@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
@@ -65,7 +66,7 @@ type leader struct {
 	// announcesCommit sends the commit index at once, not with the next entry.
 	announcesCommit bool
 
-	switcher switcher
+	switcher handoff.Switcher
 	// split is the split in progress, or nil.
 	split *pendingSplit
 	// splitStandby has imported all applied chunks of the latest handoff, or is nil.
@@ -96,7 +97,9 @@ func newLeader(r *replica) *leader {
 	r.worker.activateReplica(r)
 	l := &leader{replica: r, worker: r.worker, session: 1, consumptionTime: r.worker.loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
 	l.replicator = replication.NewReplicator(l, r.log, r.worker.sendWindows, r.markDirty)
-	l.switcher = switcher{switchScheduler: &r.worker.switches, source: l}
+	l.switcher = r.worker.switches.NewSwitcher(l, handoff.Replica{
+		Log: r.log, LaggingVoters: &r.lagging, Followers: &l.replicator, Wake: r.markDirty, DispatchParked: r.dispatchParked,
+	})
 	// The followers must exist before the log has the term's first entry.
 	l.visitFollowers(func(*replication.Follower) {})
 	l.excludedID = membership.FindDepartingVoter(l.replica.descriptor, r.listPendingDescriptors()...)
@@ -104,38 +107,39 @@ func newLeader(r *replica) *leader {
 }
 
 // takeOver starts serving, after the term's first entry has consumed any handoff.
-func (l *leader) takeOver(handoff [][]byte) {
-	l.takeoverTime, l.isFailover = l.worker.loop.Now(), handoff == nil && l.replica.election.IsFailoverTerm()
-	if l.recordTakeover(handoff != nil); handoff == nil {
+func (l *leader) takeOver(chunks [][]byte) {
+	l.takeoverTime, l.isFailover = l.worker.loop.Now(), chunks == nil && l.replica.election.IsFailoverTerm()
+	if l.recordTakeover(chunks != nil); chunks == nil {
 		l.replica.closeStandby()
 	}
 	l.worker.permits.RecordTakeover(l.takeoverKind == api.TakeoverKind_TAKEOVER_KIND_UNPLANNED)
 	l.proposeHistoryPoint()
-	l.startManager(handoff)
+	l.startManager(chunks)
 }
 
-func (l *leader) startManager(handoff [][]byte) {
+func (l *leader) startManager(chunks [][]byte) {
 	if l.importing, l.replica.standby = l.replica.standby, nil; l.importing == nil {
 		l.importing = txn.NewManager(&l.worker.resources, l.replica.state)
 	}
-	l.continueImport(l.importing, handoff)
+	l.continueImport(l.importing, chunks)
 }
 
-// continueImport imports what manager lacks of handoff, as bulk work, and then serves.
-func (l *leader) continueImport(manager *txn.Manager, handoff [][]byte) {
+// continueImport imports what manager lacks of chunks, as bulk work, and then serves.
+func (l *leader) continueImport(manager *txn.Manager, chunks [][]byte) {
 	if l.importing != manager {
 		return
 	}
-	if !manager.ImportStep(handoff) {
-		l.worker.postBulk(func() { l.continueImport(manager, handoff) })
+	if !manager.ImportStep(chunks) {
+		l.worker.postBulk(func() { l.continueImport(manager, chunks) })
 		return
 	}
 	l.manager, l.importing = manager, nil
-	l.manager.Start(l, handoff)
+	l.switcher.SetTransactions(manager)
+	l.manager.Start(l, chunks)
 	// The replica may have become idle while its own log was the last to sync.
 	l.worker.activateReplica(l.replica)
 	l.replica.dispatchParked()
-	l.switcher.switchIfDraining()
+	l.switcher.SwitchIfDraining()
 }
 
 // closeManager ends the manager and its callbacks, and parks its calls.
@@ -144,6 +148,7 @@ func (l *leader) closeManager() {
 		manager.Close()
 	}
 	l.manager, l.importing, l.confirmations = nil, nil, nil
+	l.switcher.SetTransactions(nil)
 	l.session++
 	clear(l.callbacks)
 	l.replica.parkAll()
@@ -160,11 +165,11 @@ func (r *replica) closeLeader() {
 	l.session = 0
 	l.replicator.Close()
 	r.worker.permits.DiscardProposals(len(l.proposals))
-	l.switcher.endSwitch()
+	l.switcher.EndSwitch()
 }
 
 func (l *leader) isFrozen() bool {
-	return l.switcher.isInPhase(phaseSealed) || l.split != nil && l.split.isProposed
+	return l.switcher.IsSealed() || l.split != nil && l.split.isProposed
 }
 
 func (l *leader) isServing() bool { return l.manager != nil && !l.isFrozen() }
@@ -172,14 +177,8 @@ func (l *leader) isServing() bool { return l.manager != nil && !l.isFrozen() }
 // canExecute reports whether request can execute now. Otherwise it is parked.
 func (l *leader) canExecute(request *api.Request) bool {
 	switch {
-	case !l.isServing() || !l.switcher.admitStatement(request):
+	case !l.isServing() || !l.switcher.AdmitRequest(request):
 		return false
-	case l.switcher.isInPhase(phaseDraining):
-		header := request.GetStatement().GetHeader()
-		if header == nil {
-			header = request.GetCommit().GetHeader()
-		}
-		return header == nil || header.Epoch != 0 || header.Started
 	case l.split != nil && l.split.isHoldingPrepares:
 		return len(request.GetCommit().GetParticipants()) < 2
 	}
@@ -268,7 +267,7 @@ func (l *leader) popProposal() proposal {
 // is applied, so that a busy loop sends fewer and larger appends, or for outcomeDeferral.
 // Switches, splits and membership changes never wait.
 func (l *leader) deferBatch() bool {
-	if l.switcher.isActive() || l.split != nil || l.isChangingMembership {
+	if l.switcher.IsActive() || l.split != nil || l.isChangingMembership {
 		return false
 	}
 	if l.hasOnlyDeferredOutcomes {
@@ -381,7 +380,7 @@ func (l *leader) handleResponse(response *api.Response, fromNodeID uint64) {
 // endTurn runs after all of Raft's output has been carried out.
 func (l *leader) endTurn() {
 	l.endReplicationTurn()
-	l.switcher.advanceSwitch()
+	l.switcher.AdvanceSwitch()
 	if l.split != nil {
 		l.advanceSplit()
 	}
@@ -393,15 +392,15 @@ func (l *leader) tick() (isBusy bool) {
 		return true
 	}
 	isBusy = l.tickReplication()
-	if l.switcher.isActive() || l.split != nil {
-		l.switcher.tickSwitch()
+	if l.switcher.IsActive() || l.split != nil {
+		l.switcher.Tick()
 		l.replica.markDirty()
 		isBusy = true
 	}
 	if l.isServing() {
 		l.checkNewestDescriptor()
 		isManagerBusy, isMembershipBusy := l.manager.Tick(), l.reconcileMembership()
-		isBusy = l.switcher.switchIfDraining() || isManagerBusy || isMembershipBusy || isBusy
+		isBusy = l.switcher.SwitchIfDraining() || isManagerBusy || isMembershipBusy || isBusy
 	}
 	return isBusy
 }

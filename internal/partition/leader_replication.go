@@ -38,7 +38,7 @@ func (l *leader) GetSendPolicy(nodeID uint64) replication.SendPolicy {
 	switch {
 	case !l.worker.view[nodeID].IsReachable:
 		return replication.PolicyUnreachable
-	case l.switcher.isWithheldFrom(nodeID):
+	case l.switcher.IsWithheldFrom(nodeID):
 		return replication.PolicyWithheld
 	case (l.isChangingMembership || l.manager == nil) && !l.replica.descriptor.HasVoter(nodeID):
 		// Invariant: a learner receives its promotion only once that is committed.
@@ -52,7 +52,7 @@ func (l *leader) IsAwaited(nodeID uint64) bool {
 	isCurrent := func(id uint64) bool {
 		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || l.getFollower(id).IsLive(l.replica.log.Commit))
 	}
-	return l.switcher.isTarget(nodeID) || l.replica.descriptor.HasVoter(nodeID) && !l.replica.descriptor.HasQuorum(isCurrent)
+	return l.switcher.IsTarget(nodeID) || l.replica.descriptor.HasVoter(nodeID) && !l.replica.descriptor.HasQuorum(isCurrent)
 }
 
 func (l *leader) SendAppend(nodeID, previousIndex uint64, entries []*raftlog.Entry) {
@@ -110,7 +110,7 @@ func (l *leader) endReplicationTurn() {
 	replicatedIndex := l.replica.log.GetLastIndex()
 	l.visitFollowers(func(f *replication.Follower) { replicatedIndex = min(replicatedIndex, f.GetMatchIndex()) })
 	l.replica.log.ReplicatedIndex = replicatedIndex
-	if l.manager != nil && l.split == nil && !l.switcher.isActive() && !l.isChangingMembership {
+	if l.manager != nil && l.split == nil && !l.switcher.IsActive() && !l.isChangingMembership {
 		l.announcesCommit = false
 	}
 }
@@ -165,7 +165,7 @@ func (l *leader) handleViewChange(previous liveness.View) {
 	if !view.CanReachMajority(l.replica.descriptor) {
 		l.redirectCalls()
 	}
-	l.switcher.switchIfDraining()
+	l.switcher.SwitchIfDraining()
 }
 
 func (l *leader) redirectCalls() {
@@ -173,5 +173,3 @@ func (l *leader) redirectCalls() {
 		l.worker.redirect(c, l.replica.getRoute())
 	}
 }
-
-func (l *leader) markDirty() { l.replica.markDirty() }

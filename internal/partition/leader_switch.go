@@ -2,29 +2,36 @@ package partition
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
-	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
-	"github.com/handoffdb/handoffdb/internal/txn"
 )
 
-func (l *leader) getView() liveness.View         { return l.worker.view }
-func (l *leader) getDescriptor() *api.Descriptor { return l.replica.descriptor }
-func (l *leader) getLog() *raftlog.Log           { return l.replica.log }
-func (l *leader) getManager() *txn.Manager       { return l.manager }
-func (l *leader) hasMembershipChange() bool      { return l.isChangingMembership }
+func (w *worker) newSwitchScheduler() *handoff.Scheduler {
+	settings := &w.replicaStore.Settings
+	return handoff.NewScheduler(handoff.Config{
+		NodeID: w.nodeID, LoopCount: w.replicaStore.LoopCount, Loop: w.loop, Metrics: w.metrics, Send: w.sendToPeer, CountLeaders: w.countLeaders,
+		DrainWindow: settings.DrainWindow, DisableHandoff: settings.DisableHandoff,
+		ChunkBytes: settings.BulkBytes, StepBytes: settings.StepBytes, ReplicaLogBytes: settings.ReplicaLogBytes,
+	})
+}
+
+// GetLeaderStatus implements handoff.Source.
+func (l *leader) GetLeaderStatus() handoff.LeaderStatus {
+	return handoff.LeaderStatus{
+		Partition: l.replica.descriptor, LastProposedIndex: l.getLastProposedIndex(), IsServing: l.isServing(), IsChangingMembership: l.isChangingMembership,
+	}
+}
 
 func (l *leader) getLastProposedIndex() uint64 {
 	return l.replica.log.GetLastIndex() + uint64(len(l.unsubmitted))
 }
 
-func (l *leader) countLeaders() map[uint64]int {
+func (w *worker) countLeaders() map[uint64]int {
 	counts := make(map[uint64]int)
-	for _, r := range l.worker.replicas.Members() {
-		if r.leader != nil && r.leader.switcher.isActive() {
-			counts[r.leader.switcher.attempt.targetID]++
+	for _, r := range w.replicas.Members() {
+		if r.leader != nil && r.leader.switcher.IsActive() {
+			counts[r.leader.switcher.GetTarget()]++
 		} else {
 			counts[r.group.GetLeaderID()]++
 		}
@@ -40,8 +47,9 @@ type chunkBuffer struct {
 	proposer *leader
 }
 
-func (l *leader) proposeHandoff(chunk *logpb.HandoffChunk) {
-	buffer := &l.worker.switches.commandBuffer
+// ProposeHandoff implements handoff.Source.
+func (l *leader) ProposeHandoff(chunk *logpb.HandoffChunk) {
+	buffer := &l.worker.handoffBuffer
 	if buffer.proposer != nil && len(buffer.proposer.unsubmitted) > 0 {
 		buffer.encoded = nil
 	}
@@ -50,41 +58,29 @@ func (l *leader) proposeHandoff(chunk *logpb.HandoffChunk) {
 		*buffer = chunkBuffer{encoded, l}
 	}
 	l.proposeEntry(&raftlog.Entry{Data: encoded}, proposal{})
-	l.replica.trackChunk(chunk, l.getLastProposedIndex(), true)
-	if chunk.Seal && l.switcher.hasPurpose(purposeTransfer) {
+	l.worker.drain.RecordChunk(chunk, l.replica.locateChunk(l.getLastProposedIndex()), l.worker.replicaStore.isStopping.Load())
+	if chunk.Seal && l.switcher.IsTransferring() {
 		l.keepSealedContexts()
 	}
 }
 
-func (l *leader) setCommitAnnouncements(isEnabled bool) {
+// SetCommitAnnouncements implements handoff.Source.
+func (l *leader) SetCommitAnnouncements(isEnabled bool) {
 	l.announcesCommit = isEnabled || l.isChangingMembership
-}
-
-func (l *leader) sendTakeOver(targetID uint64) {
-	request := &peerpb.TakeOver{Term: l.replica.log.Term, SealIndex: l.replica.log.GetLastIndex()}
-	l.replica.send(targetID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_TakeOver{TakeOver: request}})
 }
 
 func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 	if targetID == l.worker.nodeID {
 		l.respondWithRoute(c)
 	} else {
-		l.switcher.requestSwitch(c, targetID)
+		l.switcher.RequestSwitch(c, targetID)
 	}
 }
 
-func (l *leader) forceElection() { l.campaignFromTerm(l.replica.log.Term + 1) }
+func (l *leader) forceElection() { l.CampaignFromTerm(l.replica.log.Term + 1) }
 
-// campaignFromTerm steps down and campaigns. term must exceed the current one.
-func (l *leader) campaignFromTerm(term uint64) {
+// CampaignFromTerm steps down and campaigns. term must exceed the current one.
+func (l *leader) CampaignFromTerm(term uint64) {
 	l.replica.election.StepDownAndCampaign(term)
 	l.replica.markDirty()
-}
-
-func (l *leader) dispatchParked() { l.replica.dispatchParked() }
-
-func (l *leader) isLagging(nodeID uint64) bool { return l.replica.lagging.Contains(nodeID) }
-
-func (l *leader) isFarBehind(nodeID uint64) bool {
-	return l.getFollower(nodeID).IsFarBehind(l.replica.log)
 }

@@ -56,7 +56,7 @@ func (l *leader) switchToConnectedVoter(voterID uint64) {
 			l.addLaggingVoter(id)
 		}
 	}
-	if l.switcher.canSucceed(voterID) {
-		l.switcher.startSwitch(voterID)
+	if l.switcher.CanSucceed(voterID) {
+		l.switcher.StartSwitch(voterID)
 	}
 }

@@ -14,7 +14,7 @@ import (
 // canChangeMembership reports whether no other change of the descriptor or the
 // leader is under way. Each entry carries a whole descriptor, so they must not overlap.
 func (l *leader) canChangeMembership() bool {
-	return l.isServing() && !l.isChangingMembership && l.split == nil && !l.switcher.hasStartedHandoff()
+	return l.isServing() && !l.isChangingMembership && l.split == nil && !l.switcher.HasStartedHandoff()
 }
 
 func (w *worker) getMembershipPolicy() membership.Policy {
@@ -47,7 +47,7 @@ func (l *leader) executePlan(plan membership.Plan) {
 	}
 	switch {
 	case plan.NeedsSwitch:
-		l.switcher.switchToOtherVoter()
+		l.switcher.SwitchToOtherVoter()
 	case plan.IsPromotion():
 		l.worker.metrics.Increment(metrics.LearnersPromoted)
 	case plan.Change.Kind == membership.DemoteVoter:

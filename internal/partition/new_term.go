@@ -38,33 +38,14 @@ func (l *leader) startTermAfter(term uint64) {
 	s, canCommit := &l.switcher, l.canCommitInTerm()
 	switch {
 	case l.isConsumingHandoff():
-	case canCommit && s.hasPurpose(purposeTransfer) && s.hasStartedHandoff() && !slices.ContainsFunc(l.termWaiterIDs, s.isTarget):
+	case canCommit && s.IsTransferring() && s.HasStartedHandoff() && !slices.ContainsFunc(l.termWaiterIDs, s.IsTarget):
 		// The switch ends with a new term too.
-	case l.manager == nil || s.isInPhase(phaseSealed):
+	case l.manager == nil || s.IsSealed():
 		if l.replica.processReady(); l.session != 0 {
-			l.campaignFromTerm(term)
+			l.CampaignFromTerm(term)
 		}
 	default:
-		s.switchToOwnTerm(term, canCommit)
+		s.SwitchToOwnTerm(term, canCommit)
 	}
 	l.replica.processReady()
-}
-
-// switchToOwnTerm starts or continues a handoff to this node's own leadership after term. Without
-// canCommit no copy could advance, so it seals at once. After a proposed split, which consumes
-// the previous handoff, it logs all contexts again.
-func (s *switcher) switchToOwnTerm(term uint64, canCommit bool) {
-	isServing := s.source.isServing()
-	if !s.hasPurpose(purposeNewTerm) {
-		s.source.cancelSplit()
-		s.endSwitch()
-		s.discardHandoff()
-		s.attempt = &switchAttempt{purpose: purposeNewTerm, targetID: s.nodeID}
-	}
-	switch s.attempt.term = max(s.attempt.term, term); {
-	case !canCommit || !isServing:
-		s.sealHandoff()
-	case s.isInPhase(phaseCatchingUp):
-		s.startHandoff()
-	}
 }

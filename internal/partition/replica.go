@@ -214,7 +214,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.FollowerLags = r.leader.listFollowerLags()
 		status.Takeover = &api.Takeover{AgeUs: (r.worker.loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover, Kind: r.leader.takeoverKind}
 		status.CommitBlocker, status.WriteRefusal = r.leader.describeCommitBlocker(), r.leader.describeWriteRefusal()
-	case r.leader != nil && r.leader.switcher.isActive():
+	case r.leader != nil && r.leader.switcher.IsActive():
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
 	case r.group.GetRole() != consensus.RoleFollower:
 		status.State = api.ReplicaState_REPLICA_STATE_CANDIDATE

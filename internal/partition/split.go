@@ -42,7 +42,7 @@ func (l *leader) handleSplit(c *call, split *api.Split) {
 	case l.split != nil && bytes.Equal(l.split.split.Key, split.Key):
 		l.split.call.Respond(nil)
 		l.split.call = c
-	case !l.canChangeMembership() || l.switcher.isActive():
+	case !l.canChangeMembership() || l.switcher.IsActive():
 		refuseCall(c, "partition %d is changing its leader, range or replicas", l.replica.id)
 	default:
 		l.split = &pendingSplit{split: split, call: c, startTime: l.worker.loop.Now(), restoreGeneration: c.request.RestoreGeneration}
@@ -62,13 +62,13 @@ func (l *leader) advanceSplit() {
 		l.endSplit()
 		return
 	}
-	if !l.switcher.isActive() && !l.manager.IsTooLargeToSplit() && l.manager.GetUncopiedBytes() > l.worker.resources.Settings.BulkBytes {
-		l.switcher.startSplitCopy()
+	if !l.switcher.IsActive() && !l.manager.IsTooLargeToSplit() && l.manager.GetUncopiedBytes() > l.worker.resources.Settings.BulkBytes {
+		l.switcher.StartSplitCopy()
 		pending.isHoldingPrepares = false
 		l.replica.dispatchParked()
 		return
 	}
-	if l.switcher.isCopyPending() {
+	if l.switcher.IsCopyPending() {
 		pending.startTime = l.worker.loop.Now()
 		return
 	}
@@ -94,11 +94,9 @@ func (l *leader) advanceSplit() {
 }
 
 func (l *leader) proposeSplit() {
-	l.switcher.endSwitch()
+	l.switcher.EndSwitch()
 	l.split.isProposed, l.announcesCommit, l.consumptionTime = true, true, l.worker.loop.Now()
-	for _, chunk := range l.manager.Freeze() {
-		l.switcher.proposeChunk(chunk)
-	}
+	l.switcher.SealForSplit()
 	var handoff [][]byte
 	l.proposals[len(l.proposals)-1].applied = func(storage.Effects) { handoff = l.replica.state.Handoff.GetSealedChunks() }
 	l.Propose(&logpb.Command{Body: &logpb.Command_Split{Split: l.split.split}}, func(storage.Effects) {
@@ -108,7 +106,8 @@ func (l *leader) proposeSplit() {
 	})
 }
 
-func (l *leader) cancelSplit() {
+// CancelSplit implements handoff.Source.
+func (l *leader) CancelSplit() {
 	if l.split != nil && !l.split.isProposed {
 		refuseCall(l.split.call, "partition %d is changing its leader, or cannot commit", l.replica.id)
 		l.endSplit()
@@ -119,8 +118,7 @@ func (l *leader) cancelSplit() {
 // since one of them could start another split or a switch.
 func (l *leader) endSplit() {
 	l.split = nil
-	l.switcher.endSwitch()
-	l.switcher.discardHandoff()
+	l.switcher.CancelHandoff()
 	l.worker.loop.Post(l.replica.dispatchParked)
 }
 

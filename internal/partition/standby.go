@@ -11,7 +11,10 @@ const maxImportChunkCount = 16
 
 // updateStandby builds a handoff's contexts on its target, one applied chunk at a time.
 func (r *replica) updateStandby(chunk *logpb.HandoffChunk) {
-	r.trackChunk(chunk, r.getAppliedIndex(), false)
+	// Switches between other nodes must not prolong a drain.
+	if w := r.worker; !w.view[w.nodeID].IsDraining {
+		w.drain.RecordAppliedChunk(chunk, r.locateChunk(r.getAppliedIndex()))
+	}
 	if r.leader != nil {
 		r.leader.updateSplitStandby(chunk)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -28,7 +29,7 @@ func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 	memory, descriptor := engine.NewMemory(), &api.Descriptor{Id: 1, Voters: []uint64{nodeID}}
 	storage.Initialize(memory, nodeID, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{descriptor}})
 	w := &worker{replicaStore: &ReplicaStore{}}
-	w.nodeID, w.drain.handoffsByPartitionID = nodeID, map[uint64]trackedHandoff{}
+	w.nodeID, w.drain = nodeID, handoff.NewDrainTracker()
 	w.resources = txn.Resources{
 		Environment: service.Environment{
 			Settings: txn.Settings{BulkBytes: 1, BufferBytes: 1 << 20},

@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
@@ -77,8 +78,9 @@ type worker struct {
 	bulk           bulkScheduler
 	deferral       outcomeDeferral
 	permits        *admission.Window
-	switches       switchScheduler
-	drain          drainTracker
+	switches       *handoff.Scheduler
+	handoffBuffer  chunkBuffer
+	drain          *handoff.DrainTracker
 	spareBuffers   [][]byte
 	followerBuffer []membership.FollowerProgress
 	commitDecoder  logpb.CommitDecoder
@@ -112,8 +114,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
 		sendWindows: replication.NewWindows(replicaStore.Settings.BulkBytes/2, replicaStore.Settings.PeerWindowBytes/replicaStore.LoopCount),
 	}
-	w.switches = switchScheduler{nodeID: replicaStore.NodeID, loopCount: replicaStore.LoopCount, settings: &replicaStore.Settings, loop: w.loop, metrics: replicaStore.Metrics}
-	w.drain.handoffsByPartitionID = make(map[uint64]trackedHandoff)
+	w.switches, w.drain = w.newSwitchScheduler(), handoff.NewDrainTracker()
 	w.snapshots = raftsnapshot.NewService(raftsnapshot.Config{
 		NodeID: w.nodeID, Loop: loop, Runtime: w.runtime, Engine: replicaStore.Engine, Metrics: w.metrics, Logger: replicaStore.Logger,
 		Slots: replicaStore.snapshotSlots, ChunkBytes: replicaStore.Settings.BulkBytes, Send: w.sendToPeer,
@@ -231,6 +232,7 @@ func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessag
 func (w *worker) setView(view liveness.View) {
 	previous := w.view
 	w.view = view
+	w.switches.SetView(view)
 	for _, nodeID := range slices.Sorted(maps.Keys(view)) {
 		if previous[nodeID].IsHealthy() && !view[nodeID].IsHealthy() {
 			w.resources.CutGroups.InterruptCuts(nodeID)

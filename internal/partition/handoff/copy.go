@@ -1,4 +1,4 @@
-package partition
+package handoff
 
 import (
 	"slices"
@@ -30,44 +30,44 @@ type handoffCopy struct {
 	hasParkedStatement bool
 }
 
-func (s *switcher) queueCopy() {
+func (s *Switcher) queueCopy() {
 	s.enterPhase(phaseQueued)
-	s.requestCopySlot(s)
+	s.scheduler.requestCopySlot(s)
 }
 
-func (s *switcher) startCopy() {
-	byteCount, settings := s.source.getManager().GetUncopiedBytes(), s.settings
+func (s *Switcher) startCopy() {
+	byteCount, config := s.transactions.GetUncopiedBytes(), s.config
 	s.attempt.copy = handoffCopy{
-		remainingChunks: 3 * (byteCount/settings.BulkBytes + 1),
+		remainingChunks: 3 * (byteCount/config.ChunkBytes + 1),
 		// The third voter must stay within the log that the target keeps in memory.
-		isTargetOnly: s.hasPurpose(purposeTransfer) && byteCount <= settings.ReplicaLogBytes/4,
+		isTargetOnly: s.hasPurpose(purposeTransfer) && byteCount <= config.ReplicaLogBytes/4,
 	}
 	if s.hasPurpose(purposeTransfer) {
-		s.source.getFollower(s.attempt.targetID).ResetQuietTickCount()
+		s.getFollower(s.attempt.targetID).ResetQuietTickCount()
 	}
-	s.source.getManager().StartPacing()
+	s.transactions.StartPacing()
 	s.enterPhase(phaseCopying)
 }
 
 // advanceCopy schedules one chunk whenever the window has room, and ends the phase when
 // the target has applied the last. A copy without another target follows the commit index.
-func (s *switcher) advanceCopy() {
-	attempt, progress, commitIndex := s.attempt, &s.attempt.copy, s.source.getLog().Commit
+func (s *Switcher) advanceCopy() {
+	attempt, progress, commitIndex := s.attempt, &s.attempt.copy, s.replica.Log.Commit
 	matchIndex, appliedIndex := commitIndex, commitIndex
 	var target *replication.Follower
 	if attempt.purpose == purposeTransfer {
-		target = s.source.getFollower(attempt.targetID)
+		target = s.getFollower(attempt.targetID)
 		matchIndex, appliedIndex = target.GetMatchIndex(), target.GetAppliedIndex()
 	}
 	progress.pendingIndexes = slices.DeleteFunc(progress.pendingIndexes, func(index uint64) bool { return index <= matchIndex })
 	switch {
 	case s.canCopyChunk():
-		s.scheduleChunk()
+		s.scheduler.scheduleChunk()
 	case progress.remainingChunks == 0 && appliedIndex >= progress.lastIndex:
 		if attempt.purpose != purposeSplit {
 			s.finishCopy()
 		}
-	case s.loop.Now()-attempt.probeTime > catchUpTimeout:
+	case s.config.Loop.Now()-attempt.probeTime > catchUpTimeout:
 		s.handleCopyTimeout()
 	case target != nil && len(progress.pendingIndexes) == 0 && commitIndex >= progress.lastIndex && !target.NeedsHeartbeat():
 		// The heartbeat carries the commit index, and its answer the applied index.
@@ -76,82 +76,90 @@ func (s *switcher) advanceCopy() {
 	}
 }
 
-func (s *switcher) handleCopyTimeout() {
+func (s *Switcher) handleCopyTimeout() {
 	switch s.attempt.purpose {
 	case purposeTransfer:
 		s.abandonSwitch()
 	case purposeNewTerm:
 		s.sealHandoff()
 	case purposeSplit:
-		s.source.cancelSplit()
+		s.source.CancelSplit()
 	}
 }
 
-// startSplitCopy logs the open transactions ahead of a split.
-func (s *switcher) startSplitCopy() {
-	s.attempt = &switchAttempt{purpose: purposeSplit, targetID: s.nodeID}
+// StartSplitCopy logs the open transactions ahead of a split.
+func (s *Switcher) StartSplitCopy() {
+	s.attempt = &switchAttempt{purpose: purposeSplit, targetID: s.config.NodeID}
 	s.queueCopy()
 }
 
-// isCopyPending reports whether a copy is queued, or has yet to visit some contexts.
-func (s *switcher) isCopyPending() bool {
+// SealForSplit freezes the transactions, and proposes the handoff that a split consumes. It
+// must follow EndSwitch.
+func (s *Switcher) SealForSplit() {
+	for _, chunk := range s.transactions.Freeze() {
+		s.proposeChunk(chunk)
+	}
+}
+
+// IsCopyPending reports whether a copy is queued, or has yet to visit some contexts.
+func (s *Switcher) IsCopyPending() bool {
 	return s.isInPhase(phaseQueued) || s.isInPhase(phaseCopying) && s.attempt.copy.remainingChunks > 0
 }
 
 // canCopyChunk lets a split, which may wait for seconds, go on copying the contexts that change.
-func (s *switcher) canCopyChunk() bool {
+func (s *Switcher) canCopyChunk() bool {
 	progress := &s.attempt.copy
 	return s.isInPhase(phaseCopying) && len(progress.pendingIndexes) < copyWindowChunks &&
-		(progress.remainingChunks > 0 || s.hasPurpose(purposeSplit) && s.source.getManager().HasManyChanges())
+		(progress.remainingChunks > 0 || s.hasPurpose(purposeSplit) && s.transactions.HasManyChanges())
 }
 
-// admitStatement reports whether request may execute. Otherwise it waits for a later chunk or the
-// next leader, so that the pause stays short even if contexts change faster than they can be copied.
-func (s *switcher) admitStatement(request *api.Request) bool {
-	if s.attempt == nil || request.GetStatement() == nil || s.source.getManager().CanStartStatement(request.GetStatement()) {
+// admitStatement reports whether statement, if any, may execute. Otherwise it waits for a later chunk
+// or the next leader, so that the pause stays short even if contexts change faster than they are copied.
+func (s *Switcher) admitStatement(statement *api.Statement) bool {
+	if statement == nil || s.transactions.CanStartStatement(statement) {
 		return true
 	}
 	s.attempt.copy.hasParkedStatement = true
-	s.source.markDirty()
+	s.replica.Wake()
 	return false
 }
 
-func (s *switcher) copyChunk() {
+func (s *Switcher) copyChunk() {
 	progress := &s.attempt.copy
-	chunk, isComplete := s.source.getManager().ExportChunk(s.buffer[:0])
+	chunk, isComplete := s.transactions.ExportChunk(s.scheduler.buffer[:0])
 	if progress.remainingChunks--; isComplete || progress.remainingChunks < 0 {
 		progress.remainingChunks = 0
 	}
 	s.proposeChunk(chunk)
-	s.buffer = chunk.Contexts
-	progress.lastIndex = s.source.getLastProposedIndex()
+	s.scheduler.buffer = chunk.Contexts
+	progress.lastIndex = s.source.GetLeaderStatus().LastProposedIndex
 	progress.pendingIndexes = append(progress.pendingIndexes, progress.lastIndex)
-	s.attempt.probeTime = s.loop.Now()
+	s.attempt.probeTime = s.config.Loop.Now()
 	s.dispatchParkedStatements()
 }
 
-func (s *switcher) dispatchParkedStatements() {
+func (s *Switcher) dispatchParkedStatements() {
 	if progress := &s.attempt.copy; progress.hasParkedStatement {
 		progress.hasParkedStatement = false
-		s.source.dispatchParked()
+		s.replica.DispatchParked()
 	}
 }
 
 // tickCopy keeps commits from depending on a target that has stopped acknowledging, and gives
 // parked statements the room of the transactions that have ended.
-func (s *switcher) tickCopy() {
-	if s.attempt.copy.isTargetOnly && s.source.getFollower(s.attempt.targetID).GetQuietTickCount() >= maxQuietTickCount {
+func (s *Switcher) tickCopy() {
+	if s.attempt.copy.isTargetOnly && s.getFollower(s.attempt.targetID).GetQuietTickCount() >= maxQuietTickCount {
 		s.attempt.copy.isTargetOnly = false
 	}
 	s.dispatchParkedStatements()
 }
 
-// isWithheldFrom reports whether nodeID gets no entries for now. The target and the
+// IsWithheldFrom reports whether nodeID gets no entries for now. The target and the
 // leader must be a majority, which they are not while the leader's log is slow.
-func (s *switcher) isWithheldFrom(nodeID uint64) bool {
+func (s *Switcher) IsWithheldFrom(nodeID uint64) bool {
 	if s.attempt == nil || !s.attempt.copy.isTargetOnly || nodeID == s.attempt.targetID {
 		return false
 	}
-	partition, self := s.source.getDescriptor(), s.source.getView()[s.nodeID]
-	return len(partition.Voters) == 3 && partition.HasVoter(nodeID) && !s.source.hasMembershipChange() && self.IsHealthy() && !self.IsDegraded
+	partition, self := s.getDescriptor(), s.scheduler.view[s.config.NodeID]
+	return len(partition.Voters) == 3 && partition.HasVoter(nodeID) && !s.source.GetLeaderStatus().IsChangingMembership && self.IsHealthy() && !self.IsDegraded
 }
