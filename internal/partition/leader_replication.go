@@ -28,6 +28,7 @@ func (l *leader) visitFollowers(visit func(*replication.Follower)) {
 func (l *leader) dropFollower(nodeID uint64) {
 	l.replica.outgoing.CloseTransfer(nodeID)
 	l.replicator.RemoveFollower(nodeID)
+	l.links.ForgetReplica(nodeID)
 }
 
 func (l *leader) GetLogBounds() replication.LogBounds {
