@@ -439,7 +439,7 @@ type Request struct {
 	Replayable bool `protobuf:"varint,140,opt,name=replayable,proto3" json:"replayable,omitempty"`
 	// With Commit, or a Statement that may follow one: how long ago the transaction's first Commit was
 	// sent, by a monotonic clock, or 0 if this is the first.
-	// It is UnknownCopyAgeMs for a token with has_resumption_tag.
+	// It is UnknownCopyAgeMs for a token with has_unsafe_recovery_tag.
 	FirstCopyAgeMs uint32 `protobuf:"varint,190,opt,name=first_copy_age_ms,json=firstCopyAgeMs,proto3" json:"first_copy_age_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//

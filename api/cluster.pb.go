@@ -261,14 +261,14 @@ type Descriptor struct {
 	// The voter that replaces leaving in a joint quorum, or 0. A quorum then needs a majority
 	// of the voters without the one, and of those without the other. From format version 3 on.
 	Incoming uint64 `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
-	// The time of the last resumption, at or above the clock of the log that it has continued, or 0.
-	ResumptionClock int64 `protobuf:"varint,70,opt,name=resumption_clock,json=resumptionClock,proto3" json:"resumption_clock,omitempty"`
-	// The partitions with the same start that a resumption has replaced by this one. Diverged logs
+	// The time of the last unsafe recovery, at or above the clock of the log that it has continued, or 0.
+	UnsafeRecoveryClock int64 `protobuf:"varint,70,opt,name=unsafe_recovery_clock,json=unsafeRecoveryClock,proto3" json:"unsafe_recovery_clock,omitempty"`
+	// The partitions with the same start that an unsafe recovery has replaced by this one. Diverged logs
 	// can split off two partitions with one ID, or with one start.
 	ReplacedIds []uint64 `protobuf:"varint,71,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
-	// The PartitionState.lost_before of the last resumption, for the other participants of its transactions.
+	// The PartitionState.lost_before of the last unsafe recovery, for the other participants of its transactions.
 	LostBefore int64 `protobuf:"varint,72,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
-	// The history of the log that the last resumption has continued. An earlier build records none.
+	// The history of the log that the last unsafe recovery has continued. An earlier build records none.
 	ResumedHistory *ResumedHistory `protobuf:"bytes,75,opt,name=resumed_history,json=resumedHistory,proto3" json:"resumed_history,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -388,9 +388,9 @@ func (x *Descriptor) GetIncoming() uint64 {
 	return 0
 }
 
-func (x *Descriptor) GetResumptionClock() int64 {
+func (x *Descriptor) GetUnsafeRecoveryClock() int64 {
 	if x != nil {
-		return x.ResumptionClock
+		return x.UnsafeRecoveryClock
 	}
 	return 0
 }
@@ -2061,9 +2061,9 @@ func (x *NodeStatus) GetSplitAwaitingIds() []uint64 {
 // A node resumes partitions only for the run of "partition recover" that holds its lock.
 type RecoveryLock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Changes with the process, the owner of the lock, and each resumption.
+	// Changes with the process, the owner of the lock, and each unsafe recovery.
 	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
-	// A resumption is in progress, whose replicas may be absent from the status.
+	// An unsafe recovery is in progress, whose replicas may be absent from the status.
 	IsResuming    bool `protobuf:"varint,2,opt,name=is_resuming,json=isResuming,proto3" json:"is_resuming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2188,7 +2188,7 @@ type ResumePartition struct {
 	// With lost_before: exceeds the clocks of all surviving partitions, and so the timestamp of each
 	// snapshot that spans one of them. The resumed clock starts here, so no new pin can serve such a snapshot.
 	MinClock int64 `protobuf:"varint,90,opt,name=min_clock,json=minClock,proto3" json:"min_clock,omitempty"`
-	// The ReplicaStatus.history_nonces of all surveyed replicas, removed ones too. They precede the resumption.
+	// The ReplicaStatus.history_nonces of all surveyed replicas, removed ones too. They precede the unsafe recovery.
 	HistoryNonces []uint64 `protobuf:"fixed64,91,rep,packed,name=history_nonces,json=historyNonces,proto3" json:"history_nonces,omitempty"`
 	// The plan has reported no loss. The request is refused if the replicas now show one.
 	ExpectsNoLoss bool `protobuf:"varint,250,opt,name=expects_no_loss,json=expectsNoLoss,proto3" json:"expects_no_loss,omitempty"`
@@ -2625,7 +2625,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\x94\x04\n" +
+	"\rcluster.proto\x12\thandoffdb\"\x9d\x04\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2643,8 +2643,8 @@ const file_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x10changeGeneration\x12\x1f\n" +
 	"\vchange_term\x18\v \x01(\x04R\n" +
 	"changeTerm\x12\x1a\n" +
-	"\bincoming\x18\f \x01(\x04R\bincoming\x12)\n" +
-	"\x10resumption_clock\x18F \x01(\x03R\x0fresumptionClock\x12!\n" +
+	"\bincoming\x18\f \x01(\x04R\bincoming\x122\n" +
+	"\x15unsafe_recovery_clock\x18F \x01(\x03R\x13unsafeRecoveryClock\x12!\n" +
 	"\freplaced_ids\x18G \x03(\x04R\vreplacedIds\x12\x1f\n" +
 	"\vlost_before\x18H \x01(\x03R\n" +
 	"lostBefore\x12B\n" +

@@ -92,8 +92,8 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
-	if m.ResumptionClock != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumptionClock))
+	if m.UnsafeRecoveryClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsafeRecoveryClock))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -2362,8 +2362,8 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.Incoming != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incoming))
 	}
-	if m.ResumptionClock != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumptionClock))
+	if m.UnsafeRecoveryClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsafeRecoveryClock))
 	}
 	if len(m.ReplacedIds) > 0 {
 		l = 0
@@ -3650,9 +3650,9 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 			}
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionClock", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsafeRecoveryClock", wireType)
 			}
-			m.ResumptionClock = 0
+			m.UnsafeRecoveryClock = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3662,7 +3662,7 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ResumptionClock |= int64(b&0x7F) << shift
+				m.UnsafeRecoveryClock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9699,9 +9699,9 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionClock", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsafeRecoveryClock", wireType)
 			}
-			m.ResumptionClock = 0
+			m.UnsafeRecoveryClock = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9711,7 +9711,7 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ResumptionClock |= int64(b&0x7F) << shift
+				m.UnsafeRecoveryClock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -21,7 +21,9 @@ func (d *Descriptor) ContainsRange(other *Descriptor) bool {
 }
 
 // ExpectsVoteOf reports whether nodeID is a voter, or becomes one again as soon as it returns.
-func (d *Descriptor) ExpectsVoteOf(nodeID uint64) bool { return d.HasVoter(nodeID) || d.HasDemoted(nodeID) }
+func (d *Descriptor) ExpectsVoteOf(nodeID uint64) bool {
+	return d.HasVoter(nodeID) || d.HasDemoted(nodeID)
+}
 
 // IsCoveredBy reports whether each key of the partition's range is in one of ranges.
 func (d *Descriptor) IsCoveredBy(ranges []*Descriptor) bool {

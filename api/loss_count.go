@@ -3,12 +3,12 @@ package api
 import "slices"
 
 // GetLossCount returns 0 if no recovery of the partition, or of one that it was later split
-// from, has lost data. Otherwise it returns the resumption count, which each further loss increases.
+// from, has lost data. Otherwise it returns the unsafe recovery count, which each further loss increases.
 func (d *Descriptor) GetLossCount() uint64 {
 	if d.GetLostBefore() == 0 {
 		return 0
 	}
-	return d.GetResumptionCount()
+	return d.GetUnsafeRecoveryCount()
 }
 
 // ParticipantList is a message that lists the participants of a commit with their loss counts.

@@ -7,13 +7,15 @@ import (
 	"slices"
 )
 
-// GenerationsPerResumption exceeds the descriptors, and the terms, between two resumptions
+// GenerationsPerUnsafeRecovery exceeds the descriptors, and the terms, between two unsafe recoveries
 // of a partition by an operator.
-const GenerationsPerResumption = 1 << 32
+const GenerationsPerUnsafeRecovery = 1 << 32
 
-// GetResumptionCount returns how often an operator has resumed the partition, or one that
+// GetUnsafeRecoveryCount returns how often an operator has resumed the partition, or one that
 // it was later split from.
-func (d *Descriptor) GetResumptionCount() uint64 { return d.GetGeneration() / GenerationsPerResumption }
+func (d *Descriptor) GetUnsafeRecoveryCount() uint64 {
+	return d.GetGeneration() / GenerationsPerUnsafeRecovery
+}
 
 // IsOlderThan reports whether a log that ends at p loses an election against one that
 // ends at other. A nil position is an empty log.
@@ -99,7 +101,7 @@ func HasBlockedCandidate(committed *Descriptor, logs map[uint64]*RecoveryReply, 
 	return newest.GetIsVoter() && !newest.Partition.HasQuorum(func(id uint64) bool { return committed.HasReplica(id) && !slices.Contains(lostIDs, id) })
 }
 
-// Replaces reports whether a resumption has created d in place of other.
+// Replaces reports whether an unsafe recovery has created d in place of other.
 func (d *Descriptor) Replaces(other *Descriptor) bool {
 	return slices.Contains(d.GetReplacedIds(), other.GetId()) && bytes.Equal(d.Start, other.Start)
 }
@@ -108,7 +110,7 @@ func (d *Descriptor) Replaces(other *Descriptor) bool {
 // descendant. After an unsafe recovery, that state may have commits whose loss was accepted.
 func (d *Descriptor) HasRowsOf(descendant *Descriptor) bool {
 	return descendant.Id != MetadataPartitionID && bytes.Compare(d.Start, descendant.Start) < 0 && d.ContainsRange(descendant) &&
-		d.GetResumptionCount() >= descendant.GetResumptionCount()
+		d.GetUnsafeRecoveryCount() >= descendant.GetUnsafeRecoveryCount()
 }
 
 // HasAncestorSource reports whether the source is an old replica of a partition that continues elsewhere.

@@ -631,8 +631,8 @@ type RestoreRecord struct {
 	IsComplete bool `protobuf:"varint,6,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// RestoreBoundary.source_tags.
 	SourceTags []uint64 `protobuf:"fixed64,20,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
-	// The number of the metadata partition's latest resumption that is known not to have turned back this record.
-	ConfirmedResumptionCount uint64 `protobuf:"varint,21,opt,name=confirmed_resumption_count,json=confirmedResumptionCount,proto3" json:"confirmed_resumption_count,omitempty"`
+	// The number of the metadata partition's latest unsafe recovery that is known not to have turned back this record.
+	ConfirmedUnsafeRecoveryCount uint64 `protobuf:"varint,21,opt,name=confirmed_unsafe_recovery_count,json=confirmedUnsafeRecoveryCount,proto3" json:"confirmed_unsafe_recovery_count,omitempty"`
 	// Set once all rows are verified, or deleted. It guards the lift.
 	KnownLosses   *KnownLosses `protobuf:"bytes,22,opt,name=known_losses,json=knownLosses,proto3" json:"known_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -718,9 +718,9 @@ func (x *RestoreRecord) GetSourceTags() []uint64 {
 	return nil
 }
 
-func (x *RestoreRecord) GetConfirmedResumptionCount() uint64 {
+func (x *RestoreRecord) GetConfirmedUnsafeRecoveryCount() uint64 {
 	if x != nil {
-		return x.ConfirmedResumptionCount
+		return x.ConfirmedUnsafeRecoveryCount
 	}
 	return 0
 }
@@ -773,7 +773,7 @@ const file_restore_proto_rawDesc = "" +
 	"generation\x12\x1b\n" +
 	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x126\n" +
 	"\bboundary\x18\x03 \x01(\v2\x1a.handoffdb.RestoreBoundaryR\bboundary\x12/\n" +
-	"\x14lost_before_at_fence\x18\x04 \x01(\x03R\x11lostBeforeAtFence\"\x88\x03\n" +
+	"\x14lost_before_at_fence\x18\x04 \x01(\x03R\x11lostBeforeAtFence\"\x91\x03\n" +
 	"\rRestoreRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -786,8 +786,8 @@ const file_restore_proto_rawDesc = "" +
 	"\vis_complete\x18\x06 \x01(\bR\n" +
 	"isComplete\x12\x1f\n" +
 	"\vsource_tags\x18\x14 \x03(\x06R\n" +
-	"sourceTags\x12<\n" +
-	"\x1aconfirmed_resumption_count\x18\x15 \x01(\x04R\x18confirmedResumptionCount\x129\n" +
+	"sourceTags\x12E\n" +
+	"\x1fconfirmed_unsafe_recovery_count\x18\x15 \x01(\x04R\x1cconfirmedUnsafeRecoveryCount\x129\n" +
 	"\fknown_losses\x18\x16 \x01(\v2\x16.handoffdb.KnownLossesR\vknownLosses*\x94\x01\n" +
 	"\fRestorePhase\x12\x16\n" +
 	"\x12RESTORE_PHASE_NONE\x10\x00\x12\x1a\n" +

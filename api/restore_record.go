@@ -1,7 +1,7 @@
 package api
 
-// IsCurrentAfter reports whether the first resumptionCount resumptions of the metadata partition
+// IsCurrentAfter reports whether the first unsafeRecoveryCount unsafe recoveries of the metadata partition
 // cannot have turned back the record.
-func (r *RestoreRecord) IsCurrentAfter(resumptionCount uint64) bool {
-	return max(r.Generation/GenerationsPerResumption, r.ConfirmedResumptionCount) >= resumptionCount
+func (r *RestoreRecord) IsCurrentAfter(unsafeRecoveryCount uint64) bool {
+	return max(r.Generation/GenerationsPerUnsafeRecovery, r.ConfirmedUnsafeRecoveryCount) >= unsafeRecoveryCount
 }

@@ -578,8 +578,8 @@ func (m *RestoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.ConfirmedResumptionCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedResumptionCount))
+	if m.ConfirmedUnsafeRecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedUnsafeRecoveryCount))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -871,8 +871,8 @@ func (m *RestoreRecord) SizeVT() (n int) {
 	if len(m.SourceTags) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SourceTags)*8)) + len(m.SourceTags)*8
 	}
-	if m.ConfirmedResumptionCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedResumptionCount))
+	if m.ConfirmedUnsafeRecoveryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedUnsafeRecoveryCount))
 	}
 	if m.KnownLosses != nil {
 		l = m.KnownLosses.SizeVT()
@@ -2216,9 +2216,9 @@ func (m *RestoreRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedResumptionCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedUnsafeRecoveryCount", wireType)
 			}
-			m.ConfirmedResumptionCount = 0
+			m.ConfirmedUnsafeRecoveryCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2228,7 +2228,7 @@ func (m *RestoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ConfirmedResumptionCount |= uint64(b&0x7F) << shift
+				m.ConfirmedUnsafeRecoveryCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3617,9 +3617,9 @@ func (m *RestoreRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedResumptionCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedUnsafeRecoveryCount", wireType)
 			}
-			m.ConfirmedResumptionCount = 0
+			m.ConfirmedUnsafeRecoveryCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3629,7 +3629,7 @@ func (m *RestoreRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ConfirmedResumptionCount |= uint64(b&0x7F) << shift
+				m.ConfirmedUnsafeRecoveryCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

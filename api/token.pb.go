@@ -36,8 +36,8 @@ type TransactionToken struct {
 	Participants []*TokenParticipant `protobuf:"bytes,5,rep,name=participants,proto3" json:"participants,omitempty"`
 	// A ClusterIdentity, or empty at format version 1.
 	ClusterIdentity string `protobuf:"bytes,6,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
-	// The tag of id depends on the resumption count of its home. Earlier builds always use the count 0.
-	HasResumptionTag bool `protobuf:"varint,17,opt,name=has_resumption_tag,json=hasResumptionTag,proto3" json:"has_resumption_tag,omitempty"`
+	// The tag of id depends on the unsafe recovery count of its home. Earlier builds always use the count 0.
+	HasUnsafeRecoveryTag bool `protobuf:"varint,17,opt,name=has_unsafe_recovery_tag,json=hasUnsafeRecoveryTag,proto3" json:"has_unsafe_recovery_tag,omitempty"`
 	// TransactionHeader.has_loss_counts. A gateway of format version 3 drops it, together with the counts.
 	HasLossCounts bool `protobuf:"varint,200,opt,name=has_loss_counts,json=hasLossCounts,proto3" json:"has_loss_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -116,9 +116,9 @@ func (x *TransactionToken) GetClusterIdentity() string {
 	return ""
 }
 
-func (x *TransactionToken) GetHasResumptionTag() bool {
+func (x *TransactionToken) GetHasUnsafeRecoveryTag() bool {
 	if x != nil {
-		return x.HasResumptionTag
+		return x.HasUnsafeRecoveryTag
 	}
 	return false
 }
@@ -230,7 +230,7 @@ var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
 	"\n" +
-	"\vtoken.proto\x12\thandoffdb\"\xbc\x02\n" +
+	"\vtoken.proto\x12\thandoffdb\"\xc5\x02\n" +
 	"\x10TransactionToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
@@ -238,8 +238,8 @@ const file_token_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12?\n" +
 	"\fparticipants\x18\x05 \x03(\v2\x1b.handoffdb.TokenParticipantR\fparticipants\x12)\n" +
-	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\x12,\n" +
-	"\x12has_resumption_tag\x18\x11 \x01(\bR\x10hasResumptionTag\x12'\n" +
+	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\x125\n" +
+	"\x17has_unsafe_recovery_tag\x18\x11 \x01(\bR\x14hasUnsafeRecoveryTag\x12'\n" +
 	"\x0fhas_loss_counts\x18\xc8\x01 \x01(\bR\rhasLossCounts\"\xfa\x01\n" +
 	"\x10TokenParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12)\n" +

@@ -62,9 +62,9 @@ func (m *TransactionToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.HasResumptionTag {
+	if m.HasUnsafeRecoveryTag {
 		i--
-		if m.HasResumptionTag {
+		if m.HasUnsafeRecoveryTag {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -222,7 +222,7 @@ func (m *TransactionToken) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HasResumptionTag {
+	if m.HasUnsafeRecoveryTag {
 		n += 3
 	}
 	if m.HasLossCounts {
@@ -453,7 +453,7 @@ func (m *TransactionToken) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasResumptionTag", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnsafeRecoveryTag", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -470,7 +470,7 @@ func (m *TransactionToken) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasResumptionTag = bool(v != 0)
+			m.HasUnsafeRecoveryTag = bool(v != 0)
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasLossCounts", wireType)
@@ -907,7 +907,7 @@ func (m *TransactionToken) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasResumptionTag", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnsafeRecoveryTag", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -924,7 +924,7 @@ func (m *TransactionToken) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasResumptionTag = bool(v != 0)
+			m.HasUnsafeRecoveryTag = bool(v != 0)
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasLossCounts", wireType)

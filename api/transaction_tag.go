@@ -41,11 +41,11 @@ func (t TransactionTag) Mark(id TransactionID) TransactionID {
 // Matches reports whether id has the tag. One in 2^24 other IDs matches by chance.
 func (t TransactionTag) Matches(id TransactionID) bool { return t != 0 && t.Mark(id) == id }
 
-// DeriveForResumption returns the tag of the IDs whose home has resumptionCount. It proves,
-// without a clock, that a transaction began after that resumption.
-func (t TransactionTag) DeriveForResumption(resumptionCount uint64) TransactionTag {
+// DeriveForUnsafeRecovery returns the tag of the IDs whose home has unsafeRecoveryCount. It proves,
+// without a clock, that a transaction began after that unsafe recovery.
+func (t TransactionTag) DeriveForUnsafeRecovery(unsafeRecoveryCount uint64) TransactionTag {
 	if t == 0 {
 		return 0
 	}
-	return t + TransactionTag(resumptionCount<<tagShift)
+	return t + TransactionTag(unsafeRecoveryCount<<tagShift)
 }

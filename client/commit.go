@@ -28,8 +28,8 @@ type commitState struct {
 	isCommitRepeated bool
 	// firstCommitTime is when the first Commit was started, or 0.
 	firstCommitTime time.Duration
-	// hasResumptionTag is set if the ID's tag shows which resumptions of its home preceded it.
-	hasResumptionTag bool
+	// hasUnsafeRecoveryTag is set if the ID's tag shows which unsafe recoveries of its home preceded it.
+	hasUnsafeRecoveryTag bool
 	// hasLossCounts is set unless a gateway of format version 3 has encoded the token.
 	hasLossCounts bool
 	// mayHaveUnansweredCommit is set once a completed Commit call had another copy that a leader may have executed.
@@ -161,7 +161,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 // no loss counts, recognizes the repetition of a lost commit by that age.
 func (t *Txn) setCopyAge(call *router.Call) {
 	if t.isDetached() {
-		if t.hasResumptionTag {
+		if t.hasUnsafeRecoveryTag {
 			call.Request.FirstCopyAgeMs = api.UnknownCopyAgeMs
 		}
 		return

@@ -125,8 +125,8 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 		return nil, t.failCall(t.convertRouterError(err))
 	}
 	if len(t.participants) == 0 {
-		tag := t.client.getTransactionTag().DeriveForResumption(t.client.router.GetResumptionCount(ctx, span.Id))
-		t.hasResumptionTag, t.hasLossCounts = tag != 0, true
+		tag := t.client.getTransactionTag().DeriveForUnsafeRecovery(t.client.router.GetUnsafeRecoveryCount(ctx, span.Id))
+		t.hasUnsafeRecoveryTag, t.hasLossCounts = tag != 0, true
 		t.id = tag.Mark(api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id))
 	}
 	p := &participant{span: span, lossCount: t.client.router.GetLossCount(ctx, span)}

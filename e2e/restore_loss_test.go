@@ -50,10 +50,10 @@ func TestRestoreDoesNotLiftFenceOfRangeThatIsLostAfterVerification(t *testing.T)
 	target.requireSuccess(err)
 	// The metadata partition is as it would be if it had survived a loss before the first lift.
 	target.recoverFromNode1()
-	resumptionCount, err := target.admin.CountMetadataResumptions(target.ctx)
+	unsafeRecoveryCount, err := target.admin.CountMetadataUnsafeRecoveries(target.ctx)
 	target.requireSuccess(err)
 	_, err = target.admin.UpdateRestoreRecord(target.ctx, func(record *api.RestoreRecord) error {
-		lifting.Phase, lifting.ConfirmedResumptionCount = api.RestorePhase_RESTORE_PHASE_LIFTING, resumptionCount
+		lifting.Phase, lifting.ConfirmedUnsafeRecoveryCount = api.RestorePhase_RESTORE_PHASE_LIFTING, unsafeRecoveryCount
 		record.Reset()
 		return record.UnmarshalVT(api.MustMarshal(lifting))
 	})

@@ -93,7 +93,7 @@ func TestFencesAreLiftedAfterLossOfRestoreRecord(t *testing.T) {
 	})
 }
 
-// Partition 2 is as it would be after a resumption from before its fence.
+// Partition 2 is as it would be after an unsafe recovery from before its fence.
 func TestRestoreKeepsRowsOfPartitionThatHasLostItsFence(t *testing.T) {
 	target, directory := startRestoreTarget(t)
 	target.interruptRestore(directory)

@@ -10,7 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 )
 
-func TestFailedRecoveryAsksForLostDisksOnlyBeforeResumption(t *testing.T) {
+func TestFailedRecoveryAsksForLostDisksOnlyBeforeUnsafeRecovery(t *testing.T) {
 	plan := &unsaferecovery.Plan{Partitions: []*unsaferecovery.PartitionRecovery{{Partition: &api.Descriptor{Id: 1}, LostVoters: []uint64{2, 3}, SourceID: 1}}}
 	for _, mayHaveResumed := range []bool{false, true} {
 		var output strings.Builder

@@ -54,9 +54,9 @@ func (a *Admin) decodeMembership(ctx context.Context, stored *api.Value) (*api.M
 	return membership, err
 }
 
-// PartitionIDsPerResumption exceeds the IDs that are allocated between two resumptions of the
+// PartitionIDsPerUnsafeRecovery exceeds the IDs that are allocated between two unsafe recoveries of the
 // metadata partition.
-const PartitionIDsPerResumption = 10_000_000
+const PartitionIDsPerUnsafeRecovery = 10_000_000
 
 // AllocatePartitionID returns an ID that no other call returns. A resumed metadata partition
 // may have lost allocations of which no node knows, so it continues in a new block of IDs.
@@ -71,20 +71,20 @@ func (a *Admin) AllocatePartitionID(ctx context.Context) (id uint64, err error) 
 				id = max(id, span.Id)
 			}
 		}
-		resumptionCount, err := a.CountMetadataResumptions(ctx)
+		unsafeRecoveryCount, err := a.CountMetadataUnsafeRecoveries(ctx)
 		if err != nil {
 			return nil, err
 		}
-		id = max(id, resumptionCount*PartitionIDsPerResumption) + 1
+		id = max(id, unsafeRecoveryCount*PartitionIDsPerUnsafeRecovery) + 1
 		return binary.AppendUvarint(nil, id), nil
 	})
 	return id, err
 }
 
-// CountMetadataResumptions returns how often an operator has resumed the metadata partition.
-func (a *Admin) CountMetadataResumptions(ctx context.Context) (uint64, error) {
+// CountMetadataUnsafeRecoveries returns how often an operator has resumed the metadata partition.
+func (a *Admin) CountMetadataUnsafeRecoveries(ctx context.Context) (uint64, error) {
 	response, err := a.callMetadata(ctx, router.NewLocateRequest(api.MetadataPartitionID))
-	return response.GetRoute().GetPartition().GetResumptionCount(), err
+	return response.GetRoute().GetPartition().GetUnsafeRecoveryCount(), err
 }
 
 // ReservePartitionIDs keeps AllocatePartitionID from returning the IDs up to lastID.

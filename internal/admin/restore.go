@@ -38,12 +38,12 @@ func (a *Admin) UpdateRestoreRecord(ctx context.Context, change func(*api.Restor
 	})
 }
 
-// ConfirmRestoreRecord records that the resumption of the metadata partition after previousCount
+// ConfirmRestoreRecord records that the unsafe recovery of the metadata partition after previousCount
 // earlier ones has lost no commit.
 func (a *Admin) ConfirmRestoreRecord(ctx context.Context, previousCount uint64) error {
 	_, err := a.UpdateRestoreRecord(ctx, func(record *api.RestoreRecord) error {
 		if record.IsCurrentAfter(previousCount) {
-			record.ConfirmedResumptionCount = max(record.ConfirmedResumptionCount, previousCount+1)
+			record.ConfirmedUnsafeRecoveryCount = max(record.ConfirmedUnsafeRecoveryCount, previousCount+1)
 		}
 		return nil
 	})
@@ -70,10 +70,12 @@ func (a *Admin) FencePartitions(ctx context.Context, generation uint64, fence *a
 	return &api.KnownLosses{Times: slices.Compact(times)}, err
 }
 
-// HasResumedPartition reports whether the known routes show a resumption by an operator.
+// HasResumedPartition reports whether the known routes show an unsafe recovery by an operator.
 func (a *Admin) HasResumedPartition(ctx context.Context) (bool, error) {
 	spans, err := a.router.LookupRange(ctx, nil, nil, 0)
-	isResumed := func(span *api.Descriptor) bool { return a.router.GetRoute(span.Id).Partition.GetResumptionCount() > 0 }
+	isResumed := func(span *api.Descriptor) bool {
+		return a.router.GetRoute(span.Id).Partition.GetUnsafeRecoveryCount() > 0
+	}
 	return slices.ContainsFunc(append(spans, &api.Descriptor{Id: api.MetadataPartitionID}), isResumed), err
 }
 

@@ -71,7 +71,7 @@ func (t *claimTable) hasReplica(partitionID uint64) bool {
 	return t.descriptors[partitionID] != nil
 }
 
-// addEmptyReplica fails if a split or a resumption is about to start that replica.
+// addEmptyReplica fails if a split or an unsafe recovery is about to start that replica.
 func (t *claimTable) addEmptyReplica(partition *api.Descriptor) (isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -50,8 +50,8 @@ func (r *replica) checkConflictingSplit(other *api.Descriptor) {
 	case r.state == nil || r.hasDiverged() || r.descriptor.Replaces(other):
 	case other.Id == r.id:
 		r.stopForDivergence(other.Generation)
-	// A resumption gives a lost child's range a new ID, and that child may return.
-	case bytes.Equal(other.Start, r.descriptor.Start) && r.descriptor.ResumptionClock <= other.ResumptionClock && other.ResumptionClock <= r.state.State.Clock:
+	// An unsafe recovery gives a lost child's range a new ID, and that child may return.
+	case bytes.Equal(other.Start, r.descriptor.Start) && r.descriptor.UnsafeRecoveryClock <= other.UnsafeRecoveryClock && other.UnsafeRecoveryClock <= r.state.State.Clock:
 		r.stopForDivergence(other.Generation)
 	}
 }

@@ -18,11 +18,11 @@ import (
 // termLeader identifies a leader. Diverged logs can have two in one term.
 type termLeader struct{ term, nodeID uint64 }
 
-// hasDiverged reports whether the replica is stopped for a divergence that no resumption has ended.
+// hasDiverged reports whether the replica is stopped for a divergence that no unsafe recovery has ended.
 func (r *replica) hasDiverged() bool { return r.isCurrentDivergence(r.log.DivergedGeneration) }
 
 func (r *replica) isCurrentDivergence(generation uint64) bool {
-	return generation != 0 && generation/api.GenerationsPerResumption >= r.getNewestDescriptor().GetResumptionCount()
+	return generation != 0 && generation/api.GenerationsPerUnsafeRecovery >= r.getNewestDescriptor().GetUnsafeRecoveryCount()
 }
 
 // describeHistory returns nil if the replica has nothing to compare.
@@ -75,7 +75,7 @@ func (r *replica) needsHistory(message consensus.Message) bool {
 // only in a diverged log. A probe makes it send one.
 func (r *replica) checkRaftHistory(peerID uint64, message consensus.Message, history *logpb.History) bool {
 	// A resumed log starts at the term that equals its generation.
-	if !r.checkSenderGeneration(message.GetTerm() - message.GetTerm()%api.GenerationsPerResumption) {
+	if !r.checkSenderGeneration(message.GetTerm() - message.GetTerm()%api.GenerationsPerUnsafeRecovery) {
 		return false
 	}
 	if kind := message.GetKind(); (kind == consensus.KindAppend || kind == consensus.KindHeartbeat) && message.GetTerm() >= r.log.Term {
@@ -119,7 +119,7 @@ func (l *leader) checkNewestDescriptor() {
 	l.ConfirmLeadership(func() {
 		// The confirmation runs within processReady.
 		l.worker.loop.Post(func() {
-			if !l.replica.isPaused() && generation/api.GenerationsPerResumption == l.replica.descriptor.GetResumptionCount() {
+			if !l.replica.isPaused() && generation/api.GenerationsPerUnsafeRecovery == l.replica.descriptor.GetUnsafeRecoveryCount() {
 				l.replica.stopForDivergence(generation)
 			}
 		})

@@ -188,7 +188,7 @@ func (l *leader) canExecute(request *api.Request) bool {
 func (l *leader) execute(c *call) {
 	if err := requests.Validate(c.request, l.replica.descriptor); err != nil {
 		response := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err)
-		if l.replica.descriptor.GetResumptionCount() > 0 {
+		if l.replica.descriptor.GetUnsafeRecoveryCount() > 0 {
 			// The client may have the range of a discarded split, with the same range generation.
 			response.Error.Route = l.replica.getRoute()
 		}

@@ -67,7 +67,7 @@ func (r *replica) hasJustBegunComparison() bool {
 }
 
 // deleteIfCompared ends the wait of needsComparison. A member with state replies only if it finds no conflict.
-// One that lacks applied entries does not count, since this replica may then be the best source of a resumption.
+// One that lacks applied entries does not count, since this replica may then be the best source of an unsafe recovery.
 func (r *replica) deleteIfCompared(peerID uint64, reply *api.RecoveryReply) {
 	newest := r.getNewestDescriptor()
 	if reply.Partition.GetGeneration() > newest.Generation {

@@ -316,7 +316,7 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 		r.checkConflictingSplit(successor)
 		return
 	}
-	if r.checkResumption(successor); r.isRemoved || r.hasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(w.nodeID) {
+	if r.checkUnsafeRecovery(successor); r.isRemoved || r.hasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(w.nodeID) {
 		return
 	}
 	w.directory.AddPartition(successor)

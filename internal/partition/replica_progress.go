@@ -87,11 +87,11 @@ func (l *leader) recordHeldIndexes() {
 	})
 }
 
-// initializeRecoveryCount lets the sole voter of a resumption, whose log is new, continue above
+// initializeRecoveryCount lets the sole voter of an unsafe recovery, whose log is new, continue above
 // every earlier count.
 func (r *replica) initializeRecoveryCount() {
 	if r.state != nil && r.isSoleVoterOf(r.descriptor) {
-		r.log.RecoveryCount = max(r.log.RecoveryCount, r.descriptor.GetResumptionCount()*api.GenerationsPerResumption*recoveriesPerGeneration)
+		r.log.RecoveryCount = max(r.log.RecoveryCount, r.descriptor.GetUnsafeRecoveryCount()*api.GenerationsPerUnsafeRecovery*recoveriesPerGeneration)
 	}
 }
 

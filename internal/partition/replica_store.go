@@ -46,15 +46,15 @@ type ReplicaStore struct {
 	leaderCount atomic.Int64
 	isStopping  atomic.Bool
 	// checkpointPosition is the log position of the last checkpoint.
-	checkpointPosition atomic.Uint64
-	isCheckpointing    atomic.Bool
-	snapshotSlots      *raftsnapshot.Slots
-	logStore           *logstore.Store
-	claims             *claimTable
-	intactRanges       intactRanges
-	recoveryLock       recoveryLock
-	resumptionCheck    atomic.Pointer[resumptionCheck]
-	laggingVoters      membership.LaggingRegistry
+	checkpointPosition  atomic.Uint64
+	isCheckpointing     atomic.Bool
+	snapshotSlots       *raftsnapshot.Slots
+	logStore            *logstore.Store
+	claims              *claimTable
+	intactRanges        intactRanges
+	recoveryLock        recoveryLock
+	unsafeRecoveryCheck atomic.Pointer[unsafeRecoveryCheck]
+	laggingVoters       membership.LaggingRegistry
 }
 
 // NewReplicaStore loads the replicas from the engine and the log.
@@ -105,7 +105,7 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 		return nil, fmt.Errorf("replay the log: %w", err)
 	}
 	s.checkpointPosition.Store(s.Log.GetReplayPosition())
-	s.completeResumptions(getLog)
+	s.completeUnsafeRecoveries(getLog)
 	// Replaying a split adds its child, whose own records are in the log already.
 	for ids := storage.ListPartitionIDs(s.Engine); len(ids) > 0; ids = ids[1:] {
 		ids = append(ids, s.getWorker(ids[0]).loadReplica(ids[0], getLog(ids[0]), pages[ids[0]])...)
@@ -154,10 +154,10 @@ func (s *ReplicaStore) HandlePeerMessage(fromNodeID uint64, message *peerpb.Peer
 	w.loop.Schedule(classifyPeerMessage(message), func() {
 		w.peerMessageCount.Add(-1)
 		switch body := message.Body.(type) {
-		case *peerpb.PeerMessage_ResumptionQuery:
-			w.handleResumptionQuery(fromNodeID, body.ResumptionQuery)
-		case *peerpb.PeerMessage_ResumptionReply:
-			w.handleResumptionReply(fromNodeID, body.ResumptionReply)
+		case *peerpb.PeerMessage_UnsafeRecoveryQuery:
+			w.handleUnsafeRecoveryQuery(fromNodeID, body.UnsafeRecoveryQuery)
+		case *peerpb.PeerMessage_UnsafeRecoveryReply:
+			w.handleUnsafeRecoveryReply(fromNodeID, body.UnsafeRecoveryReply)
 		case *peerpb.PeerMessage_RecoveryRelay:
 			w.forwardRecoveryRelay(message)
 		default:

@@ -60,7 +60,7 @@ func (r *replica) listWitnesses() (nodeIDs []uint64, unknownAddresses []string) 
 
 // canAddReplica reports whether a later recovery would learn of a replica on nodeID.
 func (r *replica) canAddReplica(nodeID uint64) bool {
-	if !r.isSoleVoterOf(r.descriptor) || r.descriptor.GetResumptionCount() > 0 && len(r.descriptor.Learners) > 0 {
+	if !r.isSoleVoterOf(r.descriptor) || r.descriptor.GetUnsafeRecoveryCount() > 0 && len(r.descriptor.Learners) > 0 {
 		return true
 	}
 	return slices.Contains(r.worker.replicaStore.JoinAddresses, r.worker.directory.GetNode(nodeID).GetAddress())

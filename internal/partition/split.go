@@ -197,5 +197,5 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 func (r *replica) mayBeSuperseded() bool {
 	newest := r.getNewestDescriptor()
 	return newest != r.descriptor &&
-		(newest.GetResumptionCount() > r.descriptor.GetResumptionCount() || storage.HasTombstone(r.worker.replicaStore.Engine, r.id))
+		(newest.GetUnsafeRecoveryCount() > r.descriptor.GetUnsafeRecoveryCount() || storage.HasTombstone(r.worker.replicaStore.Engine, r.id))
 }

@@ -43,11 +43,11 @@ func (r *Router) confirmRanges(ctx context.Context) error {
 	return r.VisitRange(ctx, nil, nil, request, rangeConfirmationTimeout, func(call *Call) error { return call.Err })
 }
 
-// FindResumedPartition reports whether the leader of a user partition shows a resumption by an operator.
+// FindResumedPartition reports whether the leader of a user partition shows an unsafe recovery by an operator.
 func (r *Router) FindResumedPartition(ctx context.Context) (isFound bool) {
 	// A failed call shows none.
 	_ = r.VisitRange(ctx, nil, nil, NewLocateRequest(0), rangeConfirmationTimeout, func(call *Call) error {
-		isFound = isFound || call.Response.GetRoute().GetPartition().GetResumptionCount() > 0
+		isFound = isFound || call.Response.GetRoute().GetPartition().GetUnsafeRecoveryCount() > 0
 		return nil
 	})
 	return isFound

@@ -21,7 +21,7 @@ type partition struct {
 	route atomic.Pointer[api.Route]
 	// span is nil until the descriptor is known.
 	span *api.Descriptor
-	// isDiscarded is set while the index omits the partition, because a resumption has discarded it.
+	// isDiscarded is set while the index omits the partition, because an unsafe recovery has discarded it.
 	isDiscarded atomic.Bool
 	// callCount is the number of calls in progress, until the descriptor is known.
 	callCount int
@@ -276,7 +276,7 @@ func (c *cache) mergeRoute(route *api.Route) {
 			c.hasLoss.Store(true)
 		}
 		p.route.Store(&api.Route{Partition: route.Partition, LeaderId: cached.LeaderId, Term: cached.Term})
-		c.indexPartition(p, route.Partition, route.Partition.ResumptionClock != cached.Partition.GetResumptionClock())
+		c.indexPartition(p, route.Partition, route.Partition.UnsafeRecoveryClock != cached.Partition.GetUnsafeRecoveryClock())
 		if !route.Partition.HasReplica(cached.LeaderId) {
 			p.setLeader(0, cached.Term)
 		}
@@ -291,11 +291,11 @@ func (p *partition) mergeLeader(leaderID, term uint64) {
 }
 
 // indexPartition derives the span of p, and trims that of a stale parent.
-func (c *cache) indexPartition(p *partition, descriptor *api.Descriptor, hasNewResumption bool) {
+func (c *cache) indexPartition(p *partition, descriptor *api.Descriptor, hasNewUnsafeRecovery bool) {
 	switch wasDiscarded := p.isDiscarded.Swap(false); {
 	case descriptor.Id == api.MetadataPartitionID:
 		return
-	case hasNewResumption, wasDiscarded:
+	case hasNewUnsafeRecovery, wasDiscarded:
 		c.removeDiscardedChildren(descriptor)
 	case p.span.GetRangeGeneration() == descriptor.RangeGeneration:
 		return

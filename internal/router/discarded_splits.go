@@ -7,7 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// Ranges only split, except that a resumption can discard splits that the cache knows. Their
+// Ranges only split, except that an unsafe recovery can discard splits that the cache knows. Their
 // children then no longer exist, and the parent's range generation starts again from a lower one.
 
 // ErrDiscardedSplit ends a call that was routed by a discarded split. An earlier copy may have taken effect.
@@ -22,19 +22,19 @@ func (r *Router) IsDiscarded(span *api.Descriptor) bool {
 	// Another split can have reached the range generation of the discarded one.
 	cached := p.route.Load().Partition
 	return p.hasDiscardedGeneration(span.RangeGeneration) ||
-		cached.GetResumptionClock() != 0 && cached.RangeGeneration == span.RangeGeneration && !cached.ContainsRange(span)
+		cached.GetUnsafeRecoveryClock() != 0 && cached.RangeGeneration == span.RangeGeneration && !cached.ContainsRange(span)
 }
 
 // hasDiscardedGeneration reports whether p has lost rangeGeneration, which the cache once had for it.
 func (p *partition) hasDiscardedGeneration(rangeGeneration uint64) bool {
 	cached := p.route.Load().Partition
-	return p.isDiscarded.Load() || cached.GetResumptionClock() != 0 && cached.RangeGeneration < rangeGeneration
+	return p.isDiscarded.Load() || cached.GetUnsafeRecoveryClock() != 0 && cached.RangeGeneration < rangeGeneration
 }
 
-// isDiscardedBy reports whether a later resumption has given the start of child to other. The
-// resumption counts cannot order the two, since that of a partition with a new ID starts at 1.
+// isDiscardedBy reports whether a later unsafe recovery has given the start of child to other. The
+// unsafe recovery counts cannot order the two, since that of a partition with a new ID starts at 1.
 func isDiscardedBy(child, other *api.Descriptor) bool {
-	return other.ResumptionClock > child.ResumptionClock && other.Id != child.Id && other.ContainsKey(child.Start)
+	return other.UnsafeRecoveryClock > child.UnsafeRecoveryClock && other.Id != child.Id && other.ContainsKey(child.Start)
 }
 
 // isDescriptorDiscarded recognizes a discarded child in a delayed response.

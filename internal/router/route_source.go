@@ -8,17 +8,17 @@ import (
 
 type routeSourceKey struct{}
 
-// WithRouteSource returns a context in which GetResumptionCount and GetLossCount also consult getRoute,
-// which may return nil. A node's directory learns of a resumption before an idle router's cache does.
+// WithRouteSource returns a context in which GetUnsafeRecoveryCount and GetLossCount also consult getRoute,
+// which may return nil. A node's directory learns of an unsafe recovery before an idle router's cache does.
 func WithRouteSource(ctx context.Context, getRoute func(partitionID uint64) *api.Route) context.Context {
 	return context.WithValue(ctx, routeSourceKey{}, getRoute)
 }
 
-// GetResumptionCount returns the highest known resumption count of partitionID.
-func (r *Router) GetResumptionCount(ctx context.Context, partitionID uint64) uint64 {
-	count := r.GetRoute(partitionID).Partition.GetResumptionCount()
+// GetUnsafeRecoveryCount returns the highest known unsafe recovery count of partitionID.
+func (r *Router) GetUnsafeRecoveryCount(ctx context.Context, partitionID uint64) uint64 {
+	count := r.GetRoute(partitionID).Partition.GetUnsafeRecoveryCount()
 	if getRoute := getRouteSource(ctx); getRoute != nil {
-		count = max(count, getRoute(partitionID).GetPartition().GetResumptionCount())
+		count = max(count, getRoute(partitionID).GetPartition().GetUnsafeRecoveryCount())
 	}
 	return count
 }

@@ -43,12 +43,12 @@ func GetState(ctx context.Context, cluster *admin.Admin) (*State, error) {
 }
 
 func compareWithFences(ctx context.Context, cluster *admin.Admin, stored *api.RestoreRecord) (*State, error) {
-	resumptionCount, err := cluster.CountMetadataResumptions(ctx)
+	unsafeRecoveryCount, err := cluster.CountMetadataUnsafeRecoveries(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// Each resumption starts a new block of generations, above those of the lost records.
-	state := &State{Record: stored, stored: stored, lastGeneration: max(stored.Generation, resumptionCount*api.GenerationsPerResumption)}
+	// Each unsafe recovery starts a new block of generations, above those of the lost records.
+	state := &State{Record: stored, stored: stored, lastGeneration: max(stored.Generation, unsafeRecoveryCount*api.GenerationsPerUnsafeRecovery)}
 	if isResumed, err := cluster.HasResumedPartition(ctx); err != nil || !isResumed {
 		return state, err
 	}
@@ -56,7 +56,7 @@ func compareWithFences(ctx context.Context, cluster *admin.Admin, stored *api.Re
 	if err != nil {
 		return nil, err
 	}
-	isConfirmed := stored.IsCurrentAfter(resumptionCount)
+	isConfirmed := stored.IsCurrentAfter(unsafeRecoveryCount)
 	switch stored.Phase {
 	case api.RestorePhase_RESTORE_PHASE_NONE:
 		isConfirmed = fencedCount == 0

@@ -21,7 +21,7 @@ func (r *Runner) resolveAbsentPartitions(ctx context.Context, absentIDs []uint64
 		err := r.admin.VisitLeaders(ctx, request, func(call *router.Call) error {
 			unknownIDs = append(unknownIDs, call.Response.GetUnknownPartitionIds()...)
 			if router.GetErrorCode(call.Err) == api.ErrorCode_ERROR_CODE_INVALID {
-				// A build of format version 2 lacks the request, and cannot take part in a resumption.
+				// A build of format version 2 lacks the request, and cannot take part in an unsafe recovery.
 				return nil
 			}
 			return call.Err

@@ -40,7 +40,7 @@ func (g *startGroup) addReplica(nodeID uint64, replica *api.ReplicaStatus) {
 		return
 	}
 	best := g.source.GetLog()
-	order := cmp.Compare(best.GetPartition().GetResumptionCount(), replica.Log.Partition.GetResumptionCount())
+	order := cmp.Compare(best.GetPartition().GetUnsafeRecoveryCount(), replica.Log.Partition.GetUnsafeRecoveryCount())
 	if order < 0 || order == 0 && best.GetLast().IsOlderThan(replica.Log.Last) {
 		g.source, g.sourceID = replica, nodeID
 	}

@@ -18,7 +18,7 @@ type recordHolder struct {
 	nodeID    uint64
 	partition *api.Descriptor
 	// keptRanges are the ranges in which the replica's rows survive, in key order. It is nil
-	// for a discarded replica, and for one that is read after its resumption.
+	// for a discarded replica, and for one that is read after its unsafe recovery.
 	keptRanges []*api.Descriptor
 	// inheritedFrom is the replica's logpb.PartitionState.InheritedFrom.
 	inheritedFrom int64

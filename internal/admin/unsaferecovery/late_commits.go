@@ -31,7 +31,7 @@ type lateCommits struct {
 	// votes holds the keys of records in insertion order, which keeps the calls deterministic.
 	votes   []participantVote
 	records map[participantVote][]lateRecord
-	// partitions holds the descriptors from after the resumptions.
+	// partitions holds the descriptors from after the unsafe recoveries.
 	partitions map[uint64]*api.Descriptor
 }
 

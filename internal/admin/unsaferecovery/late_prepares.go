@@ -99,7 +99,7 @@ func (p *Plan) collectLossTimes() map[uint64]int64 {
 		if partition.LostBefore == 0 || slices.Contains(replacedIDs, id) {
 			continue
 		}
-		if recovery := p.findResumption(id); recovery == nil || !recovery.expiresTransactions() {
+		if recovery := p.findUnsafeRecovery(id); recovery == nil || !recovery.expiresTransactions() {
 			lossTimes[id] = max(lossTimes[id], partition.LostBefore)
 		}
 	}

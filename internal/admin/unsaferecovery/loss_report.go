@@ -73,7 +73,7 @@ func listRecordHolders(s *admin.Survey, partitionID uint64) []uint64 {
 
 // findRecoveryOfReplica returns the entry that resumes or replaces the replica on nodeID, or nil.
 func (p *Plan) findRecoveryOfReplica(partitionID, nodeID uint64) *PartitionRecovery {
-	return cmp.Or(p.findReplacement(p.survey.Replicas[partitionID][nodeID].GetLog().GetPartition()), p.findResumption(partitionID))
+	return cmp.Or(p.findReplacement(p.survey.Replicas[partitionID][nodeID].GetLog().GetPartition()), p.findUnsafeRecovery(partitionID))
 }
 
 // discardsCommitsOf reports whether the replica on nodeID may have applied entries that the
@@ -85,7 +85,7 @@ func (p *Plan) discardsCommitsOf(partitionID, nodeID uint64) bool {
 	}
 	source := recovery.source
 	return recovery.IsEmpty || recovery.isChild || source.Clock == 0 || replica.Log != nil && (replica.Clock == 0 ||
-		replica.AppliedIndex > source.Log.Last.GetIndex() || replica.Log.Partition.GetResumptionCount() != source.Log.Partition.GetResumptionCount())
+		replica.AppliedIndex > source.Log.Last.GetIndex() || replica.Log.Partition.GetUnsafeRecoveryCount() != source.Log.Partition.GetUnsafeRecoveryCount())
 }
 
 // newIncompleteQuery returns the request for the first page of a partition.
@@ -107,7 +107,7 @@ func (p *Plan) newIncompleteQuery(partitionID uint64) *api.ListIncomplete {
 		}
 		// An earlier loss may have left the records of an ancestor's commits only on their other participants.
 		for _, id := range recovery.ancestorIDs {
-			if p.survey.Partitions[id].GetResumptionCount() > 0 {
+			if p.survey.Partitions[id].GetUnsafeRecoveryCount() > 0 {
 				lowerClock(id, clock)
 			}
 		}
@@ -146,7 +146,7 @@ func (r *Runner) readIncompleteTransactions(ctx context.Context, plan *Plan, hol
 				if transaction.States[partitionID] = record.State; record.State != api.DiscardedState && holder.keptRanges != nil {
 					transaction.holders = append(transaction.holders, holder)
 				}
-			} else if recovery := plan.findResumption(partitionID); recovery != nil && recovery.SourceID == nodeID {
+			} else if recovery := plan.findUnsafeRecovery(partitionID); recovery != nil && recovery.SourceID == nodeID {
 				plan.unconfirmed = append(plan.unconfirmed, &IncompleteTransaction{ID: api.TransactionID(record.Id), Participants: record.Participants, States: map[uint64]string{partitionID: record.State}})
 			}
 		}

@@ -253,7 +253,7 @@ func (p *Plan) checkAllNodesAnswer() error {
 func (p *Plan) checkAllPartitionsAnswer(partitions []*api.Descriptor) error {
 	isAccountedFor := func(nodeID uint64) bool { return p.survey.Nodes[nodeID] != nil || p.isLost(nodeID) }
 	for _, partition := range partitions {
-		// Only a leader proves that the surveyed replicas have not missed a resumption.
+		// Only a leader proves that the surveyed replicas have not missed an unsafe recovery.
 		hasLeader := slices.ContainsFunc(partition.Voters, func(nodeID uint64) bool {
 			return p.survey.Replicas[partition.Id][nodeID].GetState() == api.ReplicaState_REPLICA_STATE_LEADER
 		})
@@ -322,7 +322,7 @@ func (p *Plan) addUnknownChild(previous *api.Descriptor, end []byte) {
 		return
 	}
 	recovery := &PartitionRecovery{LostVoters: slices.Sorted(slices.Values(previous.ListReplicas()))}
-	if planned := p.findResumption(previous.Id); planned != nil {
+	if planned := p.findUnsafeRecovery(previous.Id); planned != nil {
 		previous, recovery.SourceID = planned.Partition, planned.SourceID
 		if planned.HasLoss() {
 			recovery.LostVoters = planned.LostVoters
@@ -339,8 +339,8 @@ func (p *Plan) addUnknownChild(previous *api.Descriptor, end []byte) {
 	p.Partitions = append(p.Partitions, recovery)
 }
 
-// findResumption returns the plan's entry that resumes partitionID from one replica, or nil.
-func (p *Plan) findResumption(partitionID uint64) *PartitionRecovery {
+// findUnsafeRecovery returns the plan's entry that resumes partitionID from one replica, or nil.
+func (p *Plan) findUnsafeRecovery(partitionID uint64) *PartitionRecovery {
 	for _, recovery := range p.Partitions {
 		if recovery.Partition.Id == partitionID && recovery.SourceID != 0 {
 			return recovery
@@ -350,7 +350,7 @@ func (p *Plan) findResumption(partitionID uint64) *PartitionRecovery {
 }
 
 // awaitsSplit reports whether a replica still holds key, and can get the split from its
-// partition's log. A resumption ends that log.
+// partition's log. An unsafe recovery ends that log.
 func (p *Plan) awaitsSplit(key []byte) bool {
 	for id, replicas := range p.survey.Replicas {
 		for nodeID, replica := range replicas {
@@ -359,7 +359,7 @@ func (p *Plan) awaitsSplit(key []byte) bool {
 			}
 			applied := replica.GetLog().GetPartition()
 			holdsKey := id != api.MetadataPartitionID && applied != nil && replica.AppliedIndex > 0 && applied.ContainsKey(key)
-			if holdsKey && applied.GetResumptionCount() == p.survey.Partitions[id].GetResumptionCount() && p.findResumption(id) == nil {
+			if holdsKey && applied.GetUnsafeRecoveryCount() == p.survey.Partitions[id].GetUnsafeRecoveryCount() && p.findUnsafeRecovery(id) == nil {
 				return true
 			}
 		}

@@ -91,13 +91,13 @@ func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
 		return err
 	}
 	// An interrupted run may have resumed the metadata partition without repairing it.
-	if plan.findResumption(api.MetadataPartitionID) != nil || plan.survey.Partitions[api.MetadataPartitionID].GetResumptionCount() > 0 {
+	if plan.findUnsafeRecovery(api.MetadataPartitionID) != nil || plan.survey.Partitions[api.MetadataPartitionID].GetUnsafeRecoveryCount() > 0 {
 		if err := r.repairMetadata(ctx, plan.survey); err != nil {
 			return err
 		}
 	}
-	if metadata := plan.findResumption(api.MetadataPartitionID); metadata != nil && !metadata.HasLoss() {
-		if err := r.admin.ConfirmRestoreRecord(ctx, metadata.Partition.GetResumptionCount()); err != nil {
+	if metadata := plan.findUnsafeRecovery(api.MetadataPartitionID); metadata != nil && !metadata.HasLoss() {
+		if err := r.admin.ConfirmRestoreRecord(ctx, metadata.Partition.GetUnsafeRecoveryCount()); err != nil {
 			return err
 		}
 	}
@@ -125,7 +125,7 @@ func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
 	if len(plan.undecidedIDs) > 0 {
 		return plan.CheckComplete()
 	}
-	isResumed := func(partition *api.Descriptor) bool { return partition.GetResumptionCount() > 0 }
+	isResumed := func(partition *api.Descriptor) bool { return partition.GetUnsafeRecoveryCount() > 0 }
 	if plan.HasLoss() || slices.ContainsFunc(plan.survey.ListPartitions(), isResumed) {
 		return r.resolveAbsentPartitions(ctx, plan.listReplacedIDs())
 	}
@@ -139,7 +139,7 @@ func (r *Runner) lockNodes(ctx context.Context, s *admin.Survey, runID uint64) (
 	for _, nodeID := range slices.Sorted(maps.Keys(s.Nodes)) {
 		lock := s.Nodes[nodeID].RecoveryLock
 		if lock == nil {
-			return nil, fmt.Errorf("node %d runs a build that cannot check a resumption: restart it with the build of this command", nodeID)
+			return nil, fmt.Errorf("node %d runs a build that cannot check an unsafe recovery: restart it with the build of this command", nodeID)
 		}
 		request := &api.Request{Body: &api.Request_LockRecovery{LockRecovery: &api.LockRecovery{RunId: runID, Version: lock.Version}}}
 		response, err := r.router.CallNode(ctx, nodeID, request, admin.NodeTimeout)
@@ -242,10 +242,10 @@ func (r *Runner) repairMetadata(ctx context.Context, s *admin.Survey) error {
 	if err != nil {
 		return err
 	}
-	resumptionCount, err := r.admin.CountMetadataResumptions(ctx)
+	unsafeRecoveryCount, err := r.admin.CountMetadataUnsafeRecoveries(ctx)
 	if err != nil {
 		return err
 	}
 	// A build of format version 2 does not derive the current block, and continues from the stored ID.
-	return r.admin.ReservePartitionIDs(ctx, max(s.GetLastPartitionID(), resumptionCount*admin.PartitionIDsPerResumption))
+	return r.admin.ReservePartitionIDs(ctx, max(s.GetLastPartitionID(), unsafeRecoveryCount*admin.PartitionIDsPerUnsafeRecovery))
 }

@@ -55,7 +55,7 @@ func (p *Plan) findUnusedAncestor(partition *api.Descriptor) (bestNodeID uint64,
 			if replica.SplitOffRowsTimestamp == nil || !replica.Log.Partition.HasRowsOf(partition) {
 				continue
 			}
-			if newest := replica.Route.Partition; newest.ExpectsVoteOf(nodeID) && p.findResumption(newest.Id) == nil {
+			if newest := replica.Route.Partition; newest.ExpectsVoteOf(nodeID) && p.findUnsafeRecovery(newest.Id) == nil {
 				continue
 			}
 			splitOrder := cmp.Compare(replica.Log.Partition.RangeGeneration, best.GetLog().GetPartition().GetRangeGeneration())

@@ -67,7 +67,7 @@ func (p *Plan) ListUnlistedSpans() (spans []UnlistedSpan) {
 // listLossesOfUnrecordedCommits returns the recoveries that may lose the other part of a commit whose rows
 // child keeps, and whose record an ancestor of child has lost before this plan. partitions is in key order.
 func (p *Plan) listLossesOfUnrecordedCommits(partitions []*api.Descriptor, child *api.Descriptor) (losses []*PartitionRecovery) {
-	if own := p.findResumption(child.Id); child.RangeGeneration == 1 || own != nil && own.IsEmpty {
+	if own := p.findUnsafeRecovery(child.Id); child.RangeGeneration == 1 || own != nil && own.IsEmpty {
 		return nil
 	}
 	var lossTime int64
@@ -121,7 +121,7 @@ func (p *Plan) listLostSplits() iter.Seq2[*api.Descriptor, []*PartitionRecovery]
 		partitions := p.survey.ListPartitions()
 		losses := slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return !recovery.mayLoseRows() })
 		for _, partition := range partitions {
-			if own := p.findResumption(partition.Id); partition.RangeGeneration == 1 || own != nil && (own.IsEmpty || own.isChild) {
+			if own := p.findUnsafeRecovery(partition.Id); partition.RangeGeneration == 1 || own != nil && (own.IsEmpty || own.isChild) {
 				continue
 			}
 			getAncestorIDs := sync.OnceValue(func() []uint64 { return listAncestors(partitions, partition) })

@@ -39,9 +39,9 @@ func (c *Cluster) StartRecovery(timeout time.Duration, lostNodeIDs ...uint64) *F
 	})
 }
 
-// BlockResumptions holds back the requests that resume a selected partition. Unless
+// BlockUnsafeRecoveries holds back the requests that resume a selected partition. Unless
 // isDelayed, they are lost.
-func (s *Script) BlockResumptions(isDelayed bool, isSelected func(*api.Descriptor) bool) *Filter {
+func (s *Script) BlockUnsafeRecoveries(isDelayed bool, isSelected func(*api.Descriptor) bool) *Filter {
 	return s.Network.AddFilter(isDelayed, func(p *Packet) bool {
 		request, _ := p.Message.(*api.Request)
 		return request.GetResumePartition() != nil && isSelected(request.GetResumePartition().Partition)

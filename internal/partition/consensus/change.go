@@ -67,7 +67,7 @@ func (g *Group) ApplyChange(change *Change) { g.node.ApplyConfChange(change.raft
 // and with it the log before it. An equal descriptor alone may be that of an overwritten entry.
 func (g *Group) FindCommittedChange(committed *api.Descriptor) (index uint64) {
 	applied := g.getAppliedState().GetPartition()
-	if committed.ChangeGeneration <= applied.GetGeneration() || committed.GetResumptionCount() != applied.GetResumptionCount() {
+	if committed.ChangeGeneration <= applied.GetGeneration() || committed.GetUnsafeRecoveryCount() != applied.GetUnsafeRecoveryCount() {
 		return 0
 	}
 	for _, entry := range g.log.ListAfter(g.getAppliedIndex()) {

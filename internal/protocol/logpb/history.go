@@ -40,9 +40,9 @@ func (s *PartitionState) DescribeHistory() *History {
 }
 
 // ConflictsWith reports whether s and other cannot result from prefixes of one log. It is
-// false across a resumption, which replaces the log.
+// false across an unsafe recovery, which replaces the log.
 func (s *PartitionState) ConflictsWith(other *History) bool {
-	if other.Generation/api.GenerationsPerResumption != s.Partition.GetResumptionCount() {
+	if other.Generation/api.GenerationsPerUnsafeRecovery != s.Partition.GetUnsafeRecoveryCount() {
 		return false
 	}
 	// Neither terms nor generations decrease along a log.
@@ -68,7 +68,7 @@ func (h *History) lacksAnyPoint(points []*HistoryPoint, lastIndex uint64) bool {
 	})
 }
 
-// DescribeResumedHistory returns the Descriptor.ResumedHistory of a resumption from s, which also
+// DescribeResumedHistory returns the Descriptor.ResumedHistory of an unsafe recovery from s, which also
 // follows the points with otherNonces.
 func (s *PartitionState) DescribeResumedHistory(otherNonces []uint64) *api.ResumedHistory {
 	history := &api.ResumedHistory{Nonces: slices.Clone(otherNonces)}

@@ -46,8 +46,8 @@ type PeerMessage struct {
 	//	*PeerMessage_DirectoryUpdate
 	//	*PeerMessage_PurgeReport
 	//	*PeerMessage_PurgeReply
-	//	*PeerMessage_ResumptionQuery
-	//	*PeerMessage_ResumptionReply
+	//	*PeerMessage_UnsafeRecoveryQuery
+	//	*PeerMessage_UnsafeRecoveryReply
 	//	*PeerMessage_DrainQuery
 	//	*PeerMessage_DrainReply
 	//	*PeerMessage_Divergence
@@ -239,19 +239,19 @@ func (x *PeerMessage) GetPurgeReply() *PurgeSummary {
 	return nil
 }
 
-func (x *PeerMessage) GetResumptionQuery() *ResumptionQuery {
+func (x *PeerMessage) GetUnsafeRecoveryQuery() *UnsafeRecoveryQuery {
 	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_ResumptionQuery); ok {
-			return x.ResumptionQuery
+		if x, ok := x.Body.(*PeerMessage_UnsafeRecoveryQuery); ok {
+			return x.UnsafeRecoveryQuery
 		}
 	}
 	return nil
 }
 
-func (x *PeerMessage) GetResumptionReply() *ResumptionReply {
+func (x *PeerMessage) GetUnsafeRecoveryReply() *UnsafeRecoveryReply {
 	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_ResumptionReply); ok {
-			return x.ResumptionReply
+		if x, ok := x.Body.(*PeerMessage_UnsafeRecoveryReply); ok {
+			return x.UnsafeRecoveryReply
 		}
 	}
 	return nil
@@ -390,12 +390,12 @@ type PeerMessage_PurgeReply struct {
 	PurgeReply *PurgeSummary `protobuf:"bytes,31,opt,name=purge_reply,json=purgeReply,proto3,oneof"`
 }
 
-type PeerMessage_ResumptionQuery struct {
-	ResumptionQuery *ResumptionQuery `protobuf:"bytes,40,opt,name=resumption_query,json=resumptionQuery,proto3,oneof"`
+type PeerMessage_UnsafeRecoveryQuery struct {
+	UnsafeRecoveryQuery *UnsafeRecoveryQuery `protobuf:"bytes,40,opt,name=unsafe_recovery_query,json=unsafeRecoveryQuery,proto3,oneof"`
 }
 
-type PeerMessage_ResumptionReply struct {
-	ResumptionReply *ResumptionReply `protobuf:"bytes,41,opt,name=resumption_reply,json=resumptionReply,proto3,oneof"`
+type PeerMessage_UnsafeRecoveryReply struct {
+	UnsafeRecoveryReply *UnsafeRecoveryReply `protobuf:"bytes,41,opt,name=unsafe_recovery_reply,json=unsafeRecoveryReply,proto3,oneof"`
 }
 
 type PeerMessage_DrainQuery struct {
@@ -458,9 +458,9 @@ func (*PeerMessage_PurgeReport) isPeerMessage_Body() {}
 
 func (*PeerMessage_PurgeReply) isPeerMessage_Body() {}
 
-func (*PeerMessage_ResumptionQuery) isPeerMessage_Body() {}
+func (*PeerMessage_UnsafeRecoveryQuery) isPeerMessage_Body() {}
 
-func (*PeerMessage_ResumptionReply) isPeerMessage_Body() {}
+func (*PeerMessage_UnsafeRecoveryReply) isPeerMessage_Body() {}
 
 func (*PeerMessage_DrainQuery) isPeerMessage_Body() {}
 
@@ -1589,7 +1589,7 @@ func (x *Call) GetCallerPartitionId() uint64 {
 }
 
 // Precedes the execution of a ResumePartition. The receiver need not have a replica.
-type ResumptionQuery struct {
+type UnsafeRecoveryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	RunId uint64                 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -1601,20 +1601,20 @@ type ResumptionQuery struct {
 	sizeCache         protoimpl.SizeCache
 }
 
-func (x *ResumptionQuery) Reset() {
-	*x = ResumptionQuery{}
+func (x *UnsafeRecoveryQuery) Reset() {
+	*x = UnsafeRecoveryQuery{}
 	mi := &file_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ResumptionQuery) String() string {
+func (x *UnsafeRecoveryQuery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ResumptionQuery) ProtoMessage() {}
+func (*UnsafeRecoveryQuery) ProtoMessage() {}
 
-func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
+func (x *UnsafeRecoveryQuery) ProtoReflect() protoreflect.Message {
 	mi := &file_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1626,43 +1626,43 @@ func (x *ResumptionQuery) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ResumptionQuery.ProtoReflect.Descriptor instead.
-func (*ResumptionQuery) Descriptor() ([]byte, []int) {
+// Deprecated: Use UnsafeRecoveryQuery.ProtoReflect.Descriptor instead.
+func (*UnsafeRecoveryQuery) Descriptor() ([]byte, []int) {
 	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *ResumptionQuery) GetNonce() uint64 {
+func (x *UnsafeRecoveryQuery) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *ResumptionQuery) GetRunId() uint64 {
+func (x *UnsafeRecoveryQuery) GetRunId() uint64 {
 	if x != nil {
 		return x.RunId
 	}
 	return 0
 }
 
-func (x *ResumptionQuery) GetPartition() *api.Descriptor {
+func (x *UnsafeRecoveryQuery) GetPartition() *api.Descriptor {
 	if x != nil {
 		return x.Partition
 	}
 	return nil
 }
 
-func (x *ResumptionQuery) GetCallerPartitionId() uint64 {
+func (x *UnsafeRecoveryQuery) GetCallerPartitionId() uint64 {
 	if x != nil {
 		return x.CallerPartitionId
 	}
 	return 0
 }
 
-type ResumptionReply struct {
+type UnsafeRecoveryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The ID of ResumptionQuery.partition.
+	// The ID of UnsafeRecoveryQuery.partition.
 	PartitionId uint64 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// Why the partition must not be resumed, or empty.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -1672,20 +1672,20 @@ type ResumptionReply struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ResumptionReply) Reset() {
-	*x = ResumptionReply{}
+func (x *UnsafeRecoveryReply) Reset() {
+	*x = UnsafeRecoveryReply{}
 	mi := &file_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ResumptionReply) String() string {
+func (x *UnsafeRecoveryReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ResumptionReply) ProtoMessage() {}
+func (*UnsafeRecoveryReply) ProtoMessage() {}
 
-func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
+func (x *UnsafeRecoveryReply) ProtoReflect() protoreflect.Message {
 	mi := &file_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1697,33 +1697,33 @@ func (x *ResumptionReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ResumptionReply.ProtoReflect.Descriptor instead.
-func (*ResumptionReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use UnsafeRecoveryReply.ProtoReflect.Descriptor instead.
+func (*UnsafeRecoveryReply) Descriptor() ([]byte, []int) {
 	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *ResumptionReply) GetNonce() uint64 {
+func (x *UnsafeRecoveryReply) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *ResumptionReply) GetPartitionId() uint64 {
+func (x *UnsafeRecoveryReply) GetPartitionId() uint64 {
 	if x != nil {
 		return x.PartitionId
 	}
 	return 0
 }
 
-func (x *ResumptionReply) GetRefusal() string {
+func (x *UnsafeRecoveryReply) GetRefusal() string {
 	if x != nil {
 		return x.Refusal
 	}
 	return ""
 }
 
-func (x *ResumptionReply) GetLog() *api.RecoveryReply {
+func (x *UnsafeRecoveryReply) GetLog() *api.RecoveryReply {
 	if x != nil {
 		return x.Log
 	}
@@ -1950,7 +1950,7 @@ var File_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11peerpb/peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\x0flogpb/log.proto\"\x9b\v\n" +
+	"\x11peerpb/peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\x0flogpb/log.proto\"\xb5\v\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -1969,9 +1969,9 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x10directory_update\x18\x0e \x01(\v2\x1a.handoffdb.DirectoryUpdateH\x00R\x0fdirectoryUpdate\x12<\n" +
 	"\fpurge_report\x18\x1e \x01(\v2\x17.handoffdb.PurgeSummaryH\x00R\vpurgeReport\x12:\n" +
 	"\vpurge_reply\x18\x1f \x01(\v2\x17.handoffdb.PurgeSummaryH\x00R\n" +
-	"purgeReply\x12G\n" +
-	"\x10resumption_query\x18( \x01(\v2\x1a.handoffdb.ResumptionQueryH\x00R\x0fresumptionQuery\x12G\n" +
-	"\x10resumption_reply\x18) \x01(\v2\x1a.handoffdb.ResumptionReplyH\x00R\x0fresumptionReply\x128\n" +
+	"purgeReply\x12T\n" +
+	"\x15unsafe_recovery_query\x18( \x01(\v2\x1e.handoffdb.UnsafeRecoveryQueryH\x00R\x13unsafeRecoveryQuery\x12T\n" +
+	"\x15unsafe_recovery_reply\x18) \x01(\v2\x1e.handoffdb.UnsafeRecoveryReplyH\x00R\x13unsafeRecoveryReply\x128\n" +
 	"\vdrain_query\x182 \x01(\v2\x15.handoffdb.DrainQueryH\x00R\n" +
 	"drainQuery\x128\n" +
 	"\vdrain_reply\x183 \x01(\v2\x15.handoffdb.DrainReplyH\x00R\n" +
@@ -2085,13 +2085,13 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\bR\x04last\"d\n" +
 	"\x04Call\x12,\n" +
 	"\arequest\x18\x01 \x01(\v2\x12.handoffdb.RequestR\arequest\x12.\n" +
-	"\x13caller_partition_id\x18\x02 \x01(\x04R\x11callerPartitionId\"\xa3\x01\n" +
-	"\x0fResumptionQuery\x12\x14\n" +
+	"\x13caller_partition_id\x18\x02 \x01(\x04R\x11callerPartitionId\"\xa7\x01\n" +
+	"\x13UnsafeRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x123\n" +
 	"\tpartition\x18\x03 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12.\n" +
-	"\x13caller_partition_id\x18\x04 \x01(\x04R\x11callerPartitionId\"\x90\x01\n" +
-	"\x0fResumptionReply\x12\x14\n" +
+	"\x13caller_partition_id\x18\x04 \x01(\x04R\x11callerPartitionId\"\x94\x01\n" +
+	"\x13UnsafeRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12*\n" +
@@ -2141,8 +2141,8 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*SnapshotPull)(nil),        // 11: handoffdb.SnapshotPull
 	(*SnapshotChunk)(nil),       // 12: handoffdb.SnapshotChunk
 	(*Call)(nil),                // 13: handoffdb.Call
-	(*ResumptionQuery)(nil),     // 14: handoffdb.ResumptionQuery
-	(*ResumptionReply)(nil),     // 15: handoffdb.ResumptionReply
+	(*UnsafeRecoveryQuery)(nil), // 14: handoffdb.UnsafeRecoveryQuery
+	(*UnsafeRecoveryReply)(nil), // 15: handoffdb.UnsafeRecoveryReply
 	(*RangeQuery)(nil),          // 16: handoffdb.RangeQuery
 	(*RangeReply)(nil),          // 17: handoffdb.RangeReply
 	(*DrainQuery)(nil),          // 18: handoffdb.DrainQuery
@@ -2176,8 +2176,8 @@ var file_peerpb_peer_proto_depIdxs = []int32{
 	6,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
 	7,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
 	7,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
-	14, // 14: handoffdb.PeerMessage.resumption_query:type_name -> handoffdb.ResumptionQuery
-	15, // 15: handoffdb.PeerMessage.resumption_reply:type_name -> handoffdb.ResumptionReply
+	14, // 14: handoffdb.PeerMessage.unsafe_recovery_query:type_name -> handoffdb.UnsafeRecoveryQuery
+	15, // 15: handoffdb.PeerMessage.unsafe_recovery_reply:type_name -> handoffdb.UnsafeRecoveryReply
 	18, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
 	19, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
 	23, // 18: handoffdb.PeerMessage.divergence:type_name -> handoffdb.History
@@ -2201,8 +2201,8 @@ var file_peerpb_peer_proto_depIdxs = []int32{
 	21, // 36: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
 	31, // 37: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
 	32, // 38: handoffdb.Call.request:type_name -> handoffdb.Request
-	21, // 39: handoffdb.ResumptionQuery.partition:type_name -> handoffdb.Descriptor
-	20, // 40: handoffdb.ResumptionReply.log:type_name -> handoffdb.RecoveryReply
+	21, // 39: handoffdb.UnsafeRecoveryQuery.partition:type_name -> handoffdb.Descriptor
+	20, // 40: handoffdb.UnsafeRecoveryReply.log:type_name -> handoffdb.RecoveryReply
 	21, // 41: handoffdb.RangeReply.partition:type_name -> handoffdb.Descriptor
 	42, // [42:42] is the sub-list for method output_type
 	42, // [42:42] is the sub-list for method input_type
@@ -2232,8 +2232,8 @@ func file_peerpb_peer_proto_init() {
 		(*PeerMessage_DirectoryUpdate)(nil),
 		(*PeerMessage_PurgeReport)(nil),
 		(*PeerMessage_PurgeReply)(nil),
-		(*PeerMessage_ResumptionQuery)(nil),
-		(*PeerMessage_ResumptionReply)(nil),
+		(*PeerMessage_UnsafeRecoveryQuery)(nil),
+		(*PeerMessage_UnsafeRecoveryReply)(nil),
 		(*PeerMessage_DrainQuery)(nil),
 		(*PeerMessage_DrainReply)(nil),
 		(*PeerMessage_Divergence)(nil),

@@ -413,15 +413,15 @@ func (m *PeerMessage_PurgeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
-func (m *PeerMessage_ResumptionQuery) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_UnsafeRecoveryQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PeerMessage_ResumptionQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_UnsafeRecoveryQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ResumptionQuery != nil {
-		size, err := m.ResumptionQuery.MarshalToSizedBufferVT(dAtA[:i])
+	if m.UnsafeRecoveryQuery != nil {
+		size, err := m.UnsafeRecoveryQuery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -440,15 +440,15 @@ func (m *PeerMessage_ResumptionQuery) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
-func (m *PeerMessage_ResumptionReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_UnsafeRecoveryReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PeerMessage_ResumptionReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_UnsafeRecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ResumptionReply != nil {
-		size, err := m.ResumptionReply.MarshalToSizedBufferVT(dAtA[:i])
+	if m.UnsafeRecoveryReply != nil {
+		size, err := m.UnsafeRecoveryReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1700,7 +1700,7 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ResumptionQuery) MarshalVT() (dAtA []byte, err error) {
+func (m *UnsafeRecoveryQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1713,12 +1713,12 @@ func (m *ResumptionQuery) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ResumptionQuery) MarshalToVT(dAtA []byte) (int, error) {
+func (m *UnsafeRecoveryQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ResumptionQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *UnsafeRecoveryQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1760,7 +1760,7 @@ func (m *ResumptionQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ResumptionReply) MarshalVT() (dAtA []byte, err error) {
+func (m *UnsafeRecoveryReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1773,12 +1773,12 @@ func (m *ResumptionReply) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ResumptionReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *UnsafeRecoveryReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ResumptionReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *UnsafeRecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2244,28 +2244,28 @@ func (m *PeerMessage_PurgeReply) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *PeerMessage_ResumptionQuery) SizeVT() (n int) {
+func (m *PeerMessage_UnsafeRecoveryQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ResumptionQuery != nil {
-		l = m.ResumptionQuery.SizeVT()
+	if m.UnsafeRecoveryQuery != nil {
+		l = m.UnsafeRecoveryQuery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
 	}
 	return n
 }
-func (m *PeerMessage_ResumptionReply) SizeVT() (n int) {
+func (m *PeerMessage_UnsafeRecoveryReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ResumptionReply != nil {
-		l = m.ResumptionReply.SizeVT()
+	if m.UnsafeRecoveryReply != nil {
+		l = m.UnsafeRecoveryReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -2775,7 +2775,7 @@ func (m *Call) SizeVT() (n int) {
 	return n
 }
 
-func (m *ResumptionQuery) SizeVT() (n int) {
+func (m *UnsafeRecoveryQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2798,7 +2798,7 @@ func (m *ResumptionQuery) SizeVT() (n int) {
 	return n
 }
 
-func (m *ResumptionReply) SizeVT() (n int) {
+func (m *UnsafeRecoveryReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3548,7 +3548,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionQuery", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsafeRecoveryQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3575,21 +3575,21 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*PeerMessage_ResumptionQuery); ok {
-				if err := oneof.ResumptionQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*PeerMessage_UnsafeRecoveryQuery); ok {
+				if err := oneof.UnsafeRecoveryQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ResumptionQuery{}
+				v := &UnsafeRecoveryQuery{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &PeerMessage_ResumptionQuery{ResumptionQuery: v}
+				m.Body = &PeerMessage_UnsafeRecoveryQuery{UnsafeRecoveryQuery: v}
 			}
 			iNdEx = postIndex
 		case 41:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsafeRecoveryReply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3616,16 +3616,16 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*PeerMessage_ResumptionReply); ok {
-				if err := oneof.ResumptionReply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*PeerMessage_UnsafeRecoveryReply); ok {
+				if err := oneof.UnsafeRecoveryReply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ResumptionReply{}
+				v := &UnsafeRecoveryReply{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &PeerMessage_ResumptionReply{ResumptionReply: v}
+				m.Body = &PeerMessage_UnsafeRecoveryReply{UnsafeRecoveryReply: v}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -6433,7 +6433,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ResumptionQuery) UnmarshalVT(dAtA []byte) error {
+func (m *UnsafeRecoveryQuery) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6456,10 +6456,10 @@ func (m *ResumptionQuery) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ResumptionQuery: wiretype end group for non-group")
+			return fmt.Errorf("proto: UnsafeRecoveryQuery: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ResumptionQuery: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UnsafeRecoveryQuery: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6559,7 +6559,7 @@ func (m *ResumptionQuery) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ResumptionReply) UnmarshalVT(dAtA []byte) error {
+func (m *UnsafeRecoveryReply) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6582,10 +6582,10 @@ func (m *ResumptionReply) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ResumptionReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: UnsafeRecoveryReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ResumptionReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UnsafeRecoveryReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7758,7 +7758,7 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionQuery", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsafeRecoveryQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7785,21 +7785,21 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*PeerMessage_ResumptionQuery); ok {
-				if err := oneof.ResumptionQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*PeerMessage_UnsafeRecoveryQuery); ok {
+				if err := oneof.UnsafeRecoveryQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ResumptionQuery{}
+				v := &UnsafeRecoveryQuery{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &PeerMessage_ResumptionQuery{ResumptionQuery: v}
+				m.Body = &PeerMessage_UnsafeRecoveryQuery{UnsafeRecoveryQuery: v}
 			}
 			iNdEx = postIndex
 		case 41:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsafeRecoveryReply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7826,16 +7826,16 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*PeerMessage_ResumptionReply); ok {
-				if err := oneof.ResumptionReply.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*PeerMessage_UnsafeRecoveryReply); ok {
+				if err := oneof.UnsafeRecoveryReply.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ResumptionReply{}
+				v := &UnsafeRecoveryReply{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &PeerMessage_ResumptionReply{ResumptionReply: v}
+				m.Body = &PeerMessage_UnsafeRecoveryReply{UnsafeRecoveryReply: v}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -10640,7 +10640,7 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ResumptionQuery) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *UnsafeRecoveryQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10663,10 +10663,10 @@ func (m *ResumptionQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ResumptionQuery: wiretype end group for non-group")
+			return fmt.Errorf("proto: UnsafeRecoveryQuery: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ResumptionQuery: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UnsafeRecoveryQuery: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10766,7 +10766,7 @@ func (m *ResumptionQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ResumptionReply) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *UnsafeRecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10789,10 +10789,10 @@ func (m *ResumptionReply) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ResumptionReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: UnsafeRecoveryReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ResumptionReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UnsafeRecoveryReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

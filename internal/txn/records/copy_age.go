@@ -18,7 +18,7 @@ func (v *View) MayHaveLostCommit(call service.Call, id api.TransactionID) (mayBe
 	if request.FirstCopyAgeMs == 0 || lostBefore == 0 || service.GetHeader(request).HasLossCounts {
 		return false
 	}
-	mayBeLost = v.leader.ClusterTag != 0 && v.lacksResumptionTag(id)
+	mayBeLost = v.leader.ClusterTag != 0 && v.lacksUnsafeRecoveryTag(id)
 	if request.FirstCopyAgeMs != api.UnknownCopyAgeMs {
 		age := v.getFirstCopyAge(call)
 		// This node's wall clock may be ahead. Without the tag, only LoadTime then proves that the first copy follows the loss.

@@ -17,15 +17,15 @@ func (v *View) MayBeForeign(id api.TransactionID) bool {
 	return boundary != nil && !v.hasTag(id, api.TransactionTag(boundary.TransactionTag))
 }
 
-// hasTag reports whether id has clusterTag, as derived for any resumption of its coordinator so far.
-// For another coordinator it can become true later, once the directory has that resumption.
+// hasTag reports whether id has clusterTag, as derived for any unsafe recovery of its coordinator so far.
+// For another coordinator it can become true later, once the directory has that unsafe recovery.
 func (v *View) hasTag(id api.TransactionID, clusterTag api.TransactionTag) bool {
-	maxCount := v.leader.Partition.State.Partition.GetResumptionCount()
+	maxCount := v.leader.Partition.State.Partition.GetUnsafeRecoveryCount()
 	if id.HomePartitionID() != v.leader.PartitionID {
-		maxCount = v.leader.GetRoute(id.HomePartitionID()).GetPartition().GetResumptionCount()
+		maxCount = v.leader.GetRoute(id.HomePartitionID()).GetPartition().GetUnsafeRecoveryCount()
 	}
 	for count := range maxCount + 1 {
-		if clusterTag.DeriveForResumption(count).Matches(id) {
+		if clusterTag.DeriveForUnsafeRecovery(count).Matches(id) {
 			return true
 		}
 	}

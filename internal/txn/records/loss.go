@@ -15,11 +15,11 @@ func (v *View) PrecedesLoss(id api.TransactionID) bool {
 	return id.StartTime() < v.leader.Partition.State.LostBefore
 }
 
-// lacksResumptionTag reports whether this partition is the coordinator of id and has had a loss, of which
+// lacksUnsafeRecoveryTag reports whether this partition is the coordinator of id and has had a loss, of which
 // the client did not know at the start. Its clock may be ahead, so PrecedesLoss can miss such an ID.
-func (v *View) lacksResumptionTag(id api.TransactionID) bool {
+func (v *View) lacksUnsafeRecoveryTag(id api.TransactionID) bool {
 	state := v.leader.Partition.State
-	return state.LostBefore != 0 && id.HomePartitionID() == v.leader.PartitionID && !v.leader.ClusterTag.DeriveForResumption(state.Partition.GetResumptionCount()).Matches(id)
+	return state.LostBefore != 0 && id.HomePartitionID() == v.leader.PartitionID && !v.leader.ClusterTag.DeriveForUnsafeRecovery(state.Partition.GetUnsafeRecoveryCount()).Matches(id)
 }
 
 // NeedsResumedRoute reports whether the sender of request needs the partition's route for its tags and loss counts.
@@ -32,7 +32,7 @@ func (v *View) NeedsResumedRoute(request *api.Request) bool {
 		return true
 	}
 	lacksTag := func(id []byte) bool {
-		return len(id) == api.TransactionIDBytes && v.lacksResumptionTag(api.TransactionID(id))
+		return len(id) == api.TransactionIDBytes && v.lacksUnsafeRecoveryTag(api.TransactionID(id))
 	}
 	if header := service.GetHeader(request); header != nil {
 		return v.isLossCountStale(header.LossCount) || lacksTag(header.Id)

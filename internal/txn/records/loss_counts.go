@@ -71,7 +71,7 @@ func (v *View) MayHaveLostRecord(status *api.Status) bool {
 	case status.Prepared:
 		return v.isPreparedBeforeLoss(status)
 	}
-	return v.lacksResumptionTag(api.TransactionID(status.TransactionId))
+	return v.lacksUnsafeRecoveryTag(api.TransactionID(status.TransactionId))
 }
 
 // hasOtherLossCounts enforces invariant 4 for prepared transaction id.

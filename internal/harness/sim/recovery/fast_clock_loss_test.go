@@ -41,7 +41,7 @@ func TestLostVoteForClientWithFastClockIsReportedExpired(t *testing.T) {
 	})
 }
 
-// The client's cached leader survives, so no redirect tells it of the resumption.
+// The client's cached leader survives, so no redirect tells it of the unsafe recovery.
 func TestTransactionThatBeginsAfterLossIsReportedAborted(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 2, func(s *sim.Script) {

@@ -50,7 +50,7 @@ func TestLostVoteForClientWithFastClockIsInspectedAsExpired(t *testing.T) {
 	})
 }
 
-// The ID lacks the tag of the resumption, like those of a released client.
+// The ID lacks the tag of the unsafe recovery, like those of a released client.
 func TestInspectionAfterLossDoesNotEndUntaggedTransaction(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {

@@ -61,7 +61,7 @@ func TestRepeatedRecoveryFillsGapInKeySpace(t *testing.T) {
 	sim.RunDisjointScript(t, func(s *sim.Script) {
 		childKey := []byte("d")
 		loseChildDescriptor(s, childKey, func() {})
-		cut := s.BlockResumptions(false, func(partition *api.Descriptor) bool { return partition.Generation == 0 })
+		cut := s.BlockUnsafeRecoveries(false, func(partition *api.Descriptor) bool { return partition.Generation == 0 })
 		s.Require(s.WaitForTask("the first recovery", s.StartRecovery(3*time.Second)) != nil, "the first recovery succeeded, expected an interruption")
 		s.Network.RemoveFilter(cut)
 		s.SleepFor(sim.SettleDuration)

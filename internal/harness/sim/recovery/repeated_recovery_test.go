@@ -63,12 +63,12 @@ func TestRecoveryKeepsPartitionThatIsSplitOffDuringSurvey(t *testing.T) {
 }
 
 // The disks return, and commit without node 1, while the request to node 1 is in transit.
-func TestDelayedResumptionKeepsPartitionThatServesAgain(t *testing.T) {
+func TestDelayedUnsafeRecoveryKeepsPartitionThatServesAgain(t *testing.T) {
 	t.Parallel()
 	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
 		originals := s.WipeDisks(2, 3)
 		s.RequireLossReported(sim.FirstKey)
-		delay := s.BlockResumptions(true, func(*api.Descriptor) bool { return true })
+		delay := s.BlockUnsafeRecoveries(true, func(*api.Descriptor) bool { return true })
 		recovery := s.StartRecovery(30 * time.Second)
 		s.SleepFor(time.Second)
 		s.GetMachine(2).RestartFrom(originals[0])
@@ -92,7 +92,7 @@ func TestRecoveryPlanIsRefusedAfterAnotherRecoveryHasBegun(t *testing.T) {
 		s.WipeDisks(2, 3)
 		s.RequireLossReported(sim.FirstKey)
 		plan := planRecovery(s)
-		delay := s.BlockResumptions(true, func(*api.Descriptor) bool { return true })
+		delay := s.BlockUnsafeRecoveries(true, func(*api.Descriptor) bool { return true })
 		other := s.StartRecovery(30 * time.Second)
 		s.SleepFor(time.Second)
 		requireRefusal(s, "the earlier plan", unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.Control.NewTimeoutContext(time.Second), plan))

@@ -9,7 +9,7 @@ import (
 )
 
 // The boundary is in the future if a client of the original cluster had a fast clock.
-func TestRestoredClusterCommitsAfterManyResumptions(t *testing.T) {
+func TestRestoredClusterCommitsAfterManyUnsafeRecoveries(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
 		boundary := &api.RestoreBoundary{TransactionTag: uint64(api.NewTransactionTag(s.Admin.GetClusterIdentity())), StartTime: s.Control.GetWallTime() + int64(time.Hour)}

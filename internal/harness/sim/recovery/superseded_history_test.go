@@ -20,7 +20,7 @@ func restartFirstThreeNodes(s *sim.Script) {
 	s.PutValue([]byte("c"), "restarted")
 }
 
-func TestOldDisksWithSlowClocksAreReportedAfterResumption(t *testing.T) {
+func TestOldDisksWithSlowClocksAreReportedAfterUnsafeRecovery(t *testing.T) {
 	t.Parallel()
 	// Nine restarts drop the earliest history points of the resumed log.
 	for _, restartCount := range []int{0, 9} {
@@ -73,7 +73,7 @@ func TestLostDiskWithPrefixOfResumedLogDoesNotStopPartition(t *testing.T) {
 	}
 }
 
-// The disk equals that of a copy that has served after the resumption with a slow clock.
+// The disk equals that of a copy that has served after the unsafe recovery with a slow clock.
 func TestLostDiskWithUnknownRestartStopsPartitionWithoutLoss(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), divergenceSeedCount, func(s *sim.Script) {

@@ -8,7 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
-func TestOldDisksFromBeforeResumptionAreReported(t *testing.T) {
+func TestOldDisksFromBeforeUnsafeRecoveryAreReported(t *testing.T) {
 	t.Parallel()
 	// With a commit on the copies, nodes 2 and 3 need not be voters of the resumed partition.
 	for _, hasCommit := range []bool{false, true} {

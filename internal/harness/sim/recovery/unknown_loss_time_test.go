@@ -20,7 +20,7 @@ func TestRecoveryLetsNoPartitionVoteBeforeItKnowsLossTime(t *testing.T) {
 		expectedSourceID uint64
 	}{
 		{"majority in a repeated run", []uint64{3}, 0},
-		{"resumption without a loss", []uint64{2, 3}, 1},
+		{"request without a loss", []uint64{2, 3}, 1},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -94,7 +94,7 @@ func TestRecoveryIsRefusedWhileAllReplicasOfAnotherPartitionAreSilent(t *testing
 	})
 }
 
-// Node 4 may have missed a resumption of partition 2 from node 5 or 6.
+// Node 4 may have missed an unsafe recovery of partition 2 from node 5 or 6.
 func TestRecoveryIsRefusedWhileLeaderlessPartitionHasSilentReplica(t *testing.T) {
 	t.Parallel()
 	sim.RunDisjointScript(t, func(s *sim.Script) {

@@ -25,7 +25,7 @@ type lossRun struct {
 // lossPayment increments one new key on each partition, from a host of its own.
 type lossPayment struct {
 	id                client.TransactionID
-	homeID uint64
+	homeID            uint64
 	keysByPartitionID map[uint64][]byte
 	operations        []client.Operation
 	// token is nil unless the transaction is detached.

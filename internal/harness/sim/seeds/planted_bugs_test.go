@@ -104,7 +104,7 @@ var plantedMarkBugs = []plantedBug{
 		"	if partition == nil || partition.Id == api.MetadataPartitionID {\n		return false",
 		"	if true {\n		return true",
 	}}},
-	{"an abort for a lost record", "storage/resume.go", []replacement{{
+	{"an abort for a lost record", "storage/unsafe_recovery.go", []replacement{{
 		"survivor.State.LostBefore, max(state.ExpiryTimestamp, lostBefore),",
 		"0, state.ExpiryTimestamp,",
 	}}},

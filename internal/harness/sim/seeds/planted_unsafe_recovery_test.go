@@ -21,8 +21,8 @@ var plantedSplitOffRowsBugs = []plantedBug{
 		"r.state.Clock.GetClosedTimestamp()",
 		"r.state.State.Clock",
 	}}},
-	{"split-off rows with uncommitted entries", "partition/resumed_state.go", []replacement{{
-		"if !resumption.HasAncestorSource() {",
+	{"split-off rows with uncommitted entries", "partition/unsafe_recovery_state.go", []replacement{{
+		"if !request.HasAncestorSource() {",
 		"if true {",
 	}}},
 	{"a record of the parent that vouches for split-off rows", "admin/unsaferecovery/lost_descendants.go", []replacement{{

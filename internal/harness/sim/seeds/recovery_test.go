@@ -94,7 +94,7 @@ func (r *recoveryRun) runConcurrentRecoveries() {
 			m.CrashProcess(sim.DrawElement(r.Scheduler, sim.CrashKill, sim.CrashPowerLoss))
 			m.StartProcess()
 		case 2:
-			delay := r.BlockResumptions(true, func(*api.Descriptor) bool { return true })
+			delay := r.BlockUnsafeRecoveries(true, func(*api.Descriptor) bool { return true })
 			r.Schedule(r.DrawDuration(0, time.Second), func() { r.Network.RemoveFilter(delay) })
 		case 3:
 			splits = append(splits, r.startSplit())

@@ -144,7 +144,7 @@ func (r *splitOffRun) runRecovery(lostNodeIDs []uint64) *unsaferecovery.Plan {
 	plan, err := unsaferecovery.NewRunner(r.Admin).PlanRecovery(r.Control.NewTimeoutContext(sim.LivenessTimeout), lostNodeIDs)
 	r.RequireSuccess("plan the recovery", err)
 	r.RequireSuccess("list the incomplete transactions", unsaferecovery.NewRunner(r.Admin).ListIncompleteTransactions(r.NewContext(), plan))
-	requests, m := r.BlockResumptions(true, func(*api.Descriptor) bool { return true }), r.GetMachine(1)
+	requests, m := r.BlockUnsafeRecoveries(true, func(*api.Descriptor) bool { return true }), r.GetMachine(1)
 	recovery := r.StartRecovery(30*time.Second, lostNodeIDs...)
 	for len(requests.Blocked) == 0 && !recovery.IsDone {
 		r.SleepFor(sim.PollInterval)

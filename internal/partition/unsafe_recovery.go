@@ -86,7 +86,7 @@ func (w *worker) listIncomplete(request *api.ListIncomplete) *api.Response {
 	return &api.Response{Incomplete: page}
 }
 
-// listUnconfirmedCommits returns the commits that a resumption would apply, although a
+// listUnconfirmedCommits returns the commits that an unsafe recovery would apply, although a
 // later leader may have replaced them with aborts.
 func (r *replica) listUnconfirmedCommits() (commits []*api.IncompleteTransaction) {
 	for _, entry := range r.log.ListAfter(r.getAppliedIndex()) {
@@ -106,19 +106,19 @@ func (w *worker) handleResumePartition(request *api.ResumePartition, respond fun
 		return
 	}
 	lock := &w.replicaStore.recoveryLock
-	if err := lock.beginResumption(request.RunId); err != nil {
+	if err := lock.beginUnsafeRecovery(request.RunId); err != nil {
 		refuse(err)
 		return
 	}
-	w.startResumptionCheck(request, func(err error) {
+	w.startUnsafeRecoveryCheck(request, func(err error) {
 		if err == nil {
 			err = w.resumePartition(request, func() {
-				lock.endResumption()
+				lock.endUnsafeRecovery()
 				respond(&api.Response{})
 			})
 		}
 		if err != nil {
-			lock.endResumption()
+			lock.endUnsafeRecovery()
 			refuse(err)
 		}
 	})
@@ -137,17 +137,17 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 	}
 	var splits []*api.Split
 	// A lost child had at least its parent's generation, and a divergence may be that of a resumed ancestor.
-	previousCount := request.Partition.GetResumptionCount()
+	previousCount := request.Partition.GetUnsafeRecoveryCount()
 	if request.HasAncestorSource() {
 		r.saveIntactRange(r.getNewestDescriptor())
 		r.close()
 	} else if r != nil {
 		r.close()
-		splits, previousCount = r.listUnappliedSplits(), max(previousCount, r.log.DivergedGeneration/api.GenerationsPerResumption)
+		splits, previousCount = r.listUnappliedSplits(), max(previousCount, r.log.DivergedGeneration/api.GenerationsPerUnsafeRecovery)
 	}
 	var partitions []*api.Descriptor
 	for _, partition := range append(w.splitDescriptor(request.Partition, splits), request.Children...) {
-		resumed := w.newResumedDescriptor(partition, max(partition.GetResumptionCount(), previousCount)+1)
+		resumed := w.newResumedDescriptor(partition, max(partition.GetUnsafeRecoveryCount(), previousCount)+1)
 		resumed.ResumedHistory = &api.ResumedHistory{Nonces: request.HistoryNonces}
 		partitions = append(partitions, resumed)
 	}
@@ -193,9 +193,9 @@ func (w *worker) splitDescriptor(partition *api.Descriptor, splits []*api.Split)
 	return parts
 }
 
-func (w *worker) newResumedDescriptor(partition *api.Descriptor, resumptionCount uint64) *api.Descriptor {
+func (w *worker) newResumedDescriptor(partition *api.Descriptor, unsafeRecoveryCount uint64) *api.Descriptor {
 	resumed, voterID := proto.CloneOf(partition), w.nodeID
-	resumed.Generation, resumed.ResumptionClock = resumptionCount*api.GenerationsPerResumption, w.runtime.GetWallTime()
+	resumed.Generation, resumed.UnsafeRecoveryClock = unsafeRecoveryCount*api.GenerationsPerUnsafeRecovery, w.runtime.GetWallTime()
 	resumed.Voters, resumed.Demoted, resumed.Incoming = []uint64{voterID}, nil, 0
 	resumed.Learners = slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == voterID })
 	slices.Sort(resumed.Learners)

@@ -11,8 +11,8 @@ import (
 )
 
 // The survivor applies entries that may never commit. The other disks may still be put back,
-// and a state with those entries and without the resumption would diverge from them.
-func TestCrashDuringResumptionLeavesAllOrNothing(t *testing.T) {
+// and a state with those entries and without the unsafe recovery would diverge from them.
+func TestCrashDuringUnsafeRecoveryLeavesAllOrNothing(t *testing.T) {
 	t.Parallel()
 	config := sim.NewScriptConfig()
 	config.Settings.WriteBufferBytes = 0
@@ -29,14 +29,14 @@ func TestCrashDuringResumptionLeavesAllOrNothing(t *testing.T) {
 		s.Network.RemoveFilter(appends)
 		s.RequireLossReported(sim.FirstKey)
 
-		// The images hold the prefixes of the engine's batches up to the resumption's flush.
+		// The images hold the prefixes of the engine's batches up to the unsafe recovery's flush.
 		var images []*sim.DiskImage
 		m.Image.Engine.Flush()
 		m.Disk.Slowdown = 50 * time.Millisecond
 		recovery := s.StartRecovery(20 * time.Second)
 		for !recovery.IsDone && images == nil {
 			s.SleepFor(time.Millisecond)
-			if loadState(m.Image, 1).Partition.GetResumptionCount() == 0 {
+			if loadState(m.Image, 1).Partition.GetUnsafeRecoveryCount() == 0 {
 				continue
 			}
 			for batchCount := range uint64(20) {
@@ -51,15 +51,15 @@ func TestCrashDuringResumptionLeavesAllOrNothing(t *testing.T) {
 		m.CrashProcess(sim.CrashKill)
 		current, partialCount := m.Image, 0
 		for _, image := range images {
-			if state := loadState(image, 1); state.AppliedIndex > committedIndex && state.Partition.GetResumptionCount() == 0 {
+			if state := loadState(image, 1); state.AppliedIndex > committedIndex && state.Partition.GetUnsafeRecoveryCount() == 0 {
 				partialCount++
 			}
 			status := s.RestartIsolated(m, 1, func(*sim.DiskImage) { m.Image = image })
 			m.CrashProcess(sim.CrashKill)
-			s.Require(status.AppliedIndex <= committedIndex || status.Log.Partition.GetResumptionCount() == 1,
-				"the replica has applied index %d without its resumption, expected at most %d", status.AppliedIndex, committedIndex)
+			s.Require(status.AppliedIndex <= committedIndex || status.Log.Partition.GetUnsafeRecoveryCount() == 1,
+				"the replica has applied index %d without its unsafe recovery, expected at most %d", status.AppliedIndex, committedIndex)
 		}
-		s.Require(partialCount > 0, "no image has a partial resumption")
+		s.Require(partialCount > 0, "no image has a partial unsafe recovery")
 		m.RestartFrom(current)
 		requireValueOnAllReplicas(s, 1, sim.FirstKey, "acknowledged")
 	})

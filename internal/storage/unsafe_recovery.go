@@ -9,12 +9,12 @@ import (
 )
 
 // entriesPerGeneration spaces the first indexes of resumed partitions. With generations
-// that are 2^32 apart, it leaves 2^40 entries between two resumptions.
+// that are 2^32 apart, it leaves 2^40 entries between two unsafe recoveries.
 const entriesPerGeneration = 1 << 8
 
 // Resume replaces survivor, which may be nil, with one state for each of partitions, in
 // one batch. They take over its rows in their ranges, and it is deleted unless the first has its ID.
-// Each starts at a term and an index that follow from its generation, and its ResumptionClock
+// Each starts at a term and an index that follow from its generation, and its UnsafeRecoveryClock
 // is raised to its clock. Its clock is then raised to minClock.
 //
 // A lostBefore other than 0 makes the earlier transactions without a record expire, so
@@ -50,7 +50,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		state := p.State
 		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
 		state.LostBefore, state.ExpiryTimestamp, state.Clock = survivor.State.LostBefore, max(state.ExpiryTimestamp, lostBefore), max(clock, minClock)
-		partition.ResumptionClock, partition.LostBefore = max(partition.ResumptionClock, clock), state.LostBefore
+		partition.UnsafeRecoveryClock, partition.LostBefore = max(partition.UnsafeRecoveryClock, clock), state.LostBefore
 		partition.ResumedHistory = survivor.State.DescribeResumedHistory(partition.ResumedHistory.GetNonces())
 		if lostBefore != 0 {
 			// An open snapshot may have included a lost commit.
@@ -65,7 +65,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		s.deleteSpan(makePrefixSpan(makeIDKey(prefixState, former.Id)))
 		s.set(makeIDKey(prefixTombstone, former.Id), api.MustMarshal(former))
 	}
-	s.delete(makePendingResumptionKey(survivor.id))
+	s.delete(makePendingUnsafeRecoveryKey(survivor.id))
 	s.Flush()
 }
 

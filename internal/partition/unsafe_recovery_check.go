@@ -13,15 +13,15 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-// A resumption discards all other replicas, and its request may be arbitrarily old. The
+// An unsafe recovery discards all other replicas, and its request may be arbitrarily old. The
 // source therefore asks their nodes itself, and acts in the turn of the last answer.
 
-// resumptionCheckTimeout bounds the wait for the answers, and so their age.
-const resumptionCheckTimeout = 3 * time.Second
+// unsafeRecoveryCheckTimeout bounds the wait for the answers, and so their age.
+const unsafeRecoveryCheckTimeout = 3 * time.Second
 
-// resumptionCheck is a request that awaits those answers. A node has at most one. Other
+// unsafeRecoveryCheck is a request that awaits those answers. A node has at most one. Other
 // workers than that of its partition read only its nonce.
-type resumptionCheck struct {
+type unsafeRecoveryCheck struct {
 	request  *api.ResumePartition
 	nonce    uint64
 	deadline time.Duration
@@ -36,14 +36,14 @@ type queriedReplica struct {
 	nodeID    uint64
 }
 
-// startResumptionCheck calls done with nil if the premise of request holds at that moment.
-func (w *worker) startResumptionCheck(request *api.ResumePartition, done func(error)) {
+// startUnsafeRecoveryCheck calls done with nil if the premise of request holds at that moment.
+func (w *worker) startUnsafeRecoveryCheck(request *api.ResumePartition, done func(error)) {
 	if err := w.checkSource(request); err != nil {
 		done(err)
 		return
 	}
-	check := &resumptionCheck{
-		request: request, nonce: w.runtime.GetRandom(), deadline: w.loop.Now() + resumptionCheckTimeout,
+	check := &unsafeRecoveryCheck{
+		request: request, nonce: w.runtime.GetRandom(), deadline: w.loop.Now() + unsafeRecoveryCheckTimeout,
 		logs: map[uint64]*api.RecoveryReply{}, done: done,
 	}
 	for _, partition := range request.ListDescriptors() {
@@ -53,8 +53,8 @@ func (w *worker) startResumptionCheck(request *api.ResumePartition, done func(er
 			}
 		}
 	}
-	w.replicaStore.resumptionCheck.Store(check)
-	w.sendResumptionQueries(check)
+	w.replicaStore.unsafeRecoveryCheck.Store(check)
+	w.sendUnsafeRecoveryQueries(check)
 }
 
 // listAffectedNodes returns all nodes for a new partition, since any may know the lost one.
@@ -70,26 +70,28 @@ func (w *worker) listAffectedNodes(partition *api.Descriptor) []uint64 {
 	return slices.Compact(nodeIDs)
 }
 
-func (w *worker) sendResumptionQueries(check *resumptionCheck) {
-	if w.replicaStore.resumptionCheck.Load() != check {
+func (w *worker) sendUnsafeRecoveryQueries(check *unsafeRecoveryCheck) {
+	if w.replicaStore.unsafeRecoveryCheck.Load() != check {
 		return
 	}
 	if w.loop.Now() >= check.deadline {
-		w.endResumptionCheck(fmt.Errorf("node %d has not answered node %d within %v", check.pending[0].nodeID, w.nodeID, resumptionCheckTimeout))
+		w.endUnsafeRecoveryCheck(fmt.Errorf("node %d has not answered node %d within %v", check.pending[0].nodeID, w.nodeID, unsafeRecoveryCheckTimeout))
 		return
 	}
 	for _, queried := range check.pending {
-		query := &peerpb.ResumptionQuery{Nonce: check.nonce, RunId: check.request.RunId, Partition: queried.partition, CallerPartitionId: check.request.GetSourceID()}
-		w.sendToPeer(queried.nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: queried.partition.Id, Body: &peerpb.PeerMessage_ResumptionQuery{ResumptionQuery: query}})
+		query := &peerpb.UnsafeRecoveryQuery{Nonce: check.nonce, RunId: check.request.RunId, Partition: queried.partition, CallerPartitionId: check.request.GetSourceID()}
+		w.sendToPeer(queried.nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: queried.partition.Id, Body: &peerpb.PeerMessage_UnsafeRecoveryQuery{UnsafeRecoveryQuery: query}})
 	}
-	w.loop.After(tickInterval, func() { w.sendResumptionQueries(check) })
+	w.loop.After(tickInterval, func() { w.sendUnsafeRecoveryQueries(check) })
 }
 
-func (w *worker) endResumptionCheck(err error) { w.replicaStore.resumptionCheck.Swap(nil).done(err) }
+func (w *worker) endUnsafeRecoveryCheck(err error) {
+	w.replicaStore.unsafeRecoveryCheck.Swap(nil).done(err)
+}
 
-func (w *worker) handleResumptionQuery(fromNodeID uint64, query *peerpb.ResumptionQuery) {
+func (w *worker) handleUnsafeRecoveryQuery(fromNodeID uint64, query *peerpb.UnsafeRecoveryQuery) {
 	id := query.GetPartition().GetId()
-	reply, r := &peerpb.ResumptionReply{Nonce: query.Nonce, PartitionId: id}, w.replicasByID[id]
+	reply, r := &peerpb.UnsafeRecoveryReply{Nonce: query.Nonce, PartitionId: id}, w.replicasByID[id]
 	if r != nil {
 		r.processReady()
 	}
@@ -103,7 +105,7 @@ func (w *worker) handleResumptionQuery(fromNodeID uint64, query *peerpb.Resumpti
 	case r != nil:
 		reply.Log = r.describeLog()
 	}
-	w.sendToPeer(fromNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: query.CallerPartitionId, Body: &peerpb.PeerMessage_ResumptionReply{ResumptionReply: reply}})
+	w.sendToPeer(fromNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: query.CallerPartitionId, Body: &peerpb.PeerMessage_UnsafeRecoveryReply{UnsafeRecoveryReply: reply}})
 }
 
 // isSuperseded reports whether the directory has a later descriptor of partition, or
@@ -119,26 +121,26 @@ func (s *ReplicaStore) isSuperseded(partition *api.Descriptor) bool {
 		slices.ContainsFunc(s.Directory.ListRoutes(partition.GetStart(), partition.GetEnd(), api.MaxRoutesPerResponse), startsInside)
 }
 
-func (w *worker) handleResumptionReply(fromNodeID uint64, reply *peerpb.ResumptionReply) {
-	check := w.replicaStore.resumptionCheck.Load()
+func (w *worker) handleUnsafeRecoveryReply(fromNodeID uint64, reply *peerpb.UnsafeRecoveryReply) {
+	check := w.replicaStore.unsafeRecoveryCheck.Load()
 	if check == nil || reply.Nonce != check.nonce || w.loop.Now() >= check.deadline {
 		return
 	}
 	switch {
 	case reply.Refusal != "":
-		w.endResumptionCheck(fmt.Errorf("node %d: %s", fromNodeID, reply.Refusal))
+		w.endUnsafeRecoveryCheck(fmt.Errorf("node %d: %s", fromNodeID, reply.Refusal))
 		return
 	case reply.PartitionId == check.request.Partition.Id && reply.Log != nil:
 		check.logs[fromNodeID] = reply.Log
 	case reply.Log.GetLast().GetIndex() > 0:
-		w.endResumptionCheck(fmt.Errorf("node %d has data of partition %d: repeat the command", fromNodeID, reply.PartitionId))
+		w.endUnsafeRecoveryCheck(fmt.Errorf("node %d has data of partition %d: repeat the command", fromNodeID, reply.PartitionId))
 		return
 	}
 	check.pending = slices.DeleteFunc(check.pending, func(queried queriedReplica) bool {
 		return queried.nodeID == fromNodeID && queried.partition.Id == reply.PartitionId
 	})
 	if len(check.pending) == 0 {
-		w.endResumptionCheck(w.checkPremise(check.request, check.logs))
+		w.endUnsafeRecoveryCheck(w.checkPremise(check.request, check.logs))
 	}
 }
 

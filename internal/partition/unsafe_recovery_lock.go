@@ -10,7 +10,7 @@ import (
 var errLockChanged = errors.New("another recovery has begun, or the node has restarted: repeat the command")
 
 // recoveryLock names the one run of "partition recover" that may resume partitions. Two
-// resumptions from one descriptor would give different states the same term and index. A run
+// unsafe recoveries from one descriptor would give different states the same term and index. A run
 // takes the lock from its predecessor, so an interrupted one blocks nothing. It is safe for
 // concurrent use.
 //
@@ -18,7 +18,7 @@ var errLockChanged = errors.New("another recovery has begun, or the node has res
 // resumes nothing for another run.
 type recoveryLock struct {
 	mutex sync.Mutex
-	// version changes with the process, the owner and each resumption.
+	// version changes with the process, the owner and each unsafe recovery.
 	version, runID uint64
 	isResuming     bool
 }
@@ -51,8 +51,8 @@ func (l *recoveryLock) isOwner(runID uint64) bool {
 	return runID == l.runID
 }
 
-// beginResumption keeps the lock with runID until endResumption.
-func (l *recoveryLock) beginResumption(runID uint64) error {
+// beginUnsafeRecovery keeps the lock with runID until endUnsafeRecovery.
+func (l *recoveryLock) beginUnsafeRecovery(runID uint64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if runID != l.runID || l.isResuming {
@@ -62,7 +62,7 @@ func (l *recoveryLock) beginResumption(runID uint64) error {
 	return nil
 }
 
-func (l *recoveryLock) endResumption() {
+func (l *recoveryLock) endUnsafeRecovery() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isResuming = false
