@@ -1,9 +1,3 @@
-// Package datadir guards a node's data directory: one process at a time uses it,
-// and only as the node that created it.
-//
-// The lock is a POSIX record lock, for which the kernel reports the holder. It
-// belongs to the process, so a process must not call Open twice, or GetOwnerPID
-// after Open, on the same directory.
 package datadir
 
 import (

@@ -1,10 +1,3 @@
-// Package engine is the ordered key-value store under a node's replicas: Pebble
-// in production, and an in-memory tree in the simulator.
-//
-// Writes are atomic and ordered but not durable until Flush: after a crash the
-// engine holds a prefix of the committed batches. All methods of an Engine are
-// safe for concurrent use. Reads and writes return no errors, because a replica
-// cannot continue after one; they call the engine's fatal handler instead.
 package engine
 
 // Span is the key range [Start, End). Both bounds are set.

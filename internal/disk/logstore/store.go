@@ -1,10 +1,3 @@
-// Package logstore keeps committed log entries on disk for the replicas that lack
-// them. An immutable file holds pages of several partitions, and is deleted once all
-// of them are released, or earlier, oldest first, to stay within the disk budget.
-//
-// The entries are expendable: a replica that cannot get them receives a snapshot. So
-// no disk error is fatal. All methods are safe for concurrent use, and only Open, Write
-// and Read block. See journal/retained-log.md.
 package logstore
 
 import (

@@ -1,8 +1,3 @@
-// Package syncmarker records how far a sequence of files has been synced.
-//
-// An append-only file cannot show that its end is lost or damaged, because a torn write looks
-// the same. A marker is a lower bound that is stored elsewhere, in the name of an empty file.
-// An outdated or missing marker is valid, so a build that ignores it may use the files meanwhile.
 package syncmarker
 
 import (
