@@ -6,7 +6,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 const (
@@ -73,9 +72,9 @@ func (w *worker) runBulkJob() {
 	s.streams = append(slices.Delete(s.streams, index, index+1), stream)
 	job, l := stream.jobs[0], stream.leader
 	stream.jobs[0], stream.jobs = bulkJob{}, stream.jobs[1:]
-	proposalCount := len(l.proposals)
-	if job.propose(); len(l.proposals) > proposalCount {
-		stream.holdWindow(job.byteCount, &l.proposals[len(l.proposals)-1])
+	proposalCount := l.proposals.GetUnappliedCount()
+	if job.propose(); l.proposals.GetUnappliedCount() > proposalCount {
+		stream.holdWindow(job.byteCount)
 		l.visitBulkLimiters(func(limiter *replication.BulkLimiter) { limiter.RecordProposal(job.byteCount, w.loop.Now()) })
 	}
 	w.scheduleBulkJob()
@@ -109,19 +108,15 @@ func (w *worker) startBulkTimer() {
 	}
 }
 
-// holdWindow counts byteCount until last is applied. The window paces last, so it does not
-// wait for a batch as well.
-func (s *bulkStream) holdWindow(byteCount int, last *proposal) {
-	applied := last.applied
+// holdWindow counts byteCount until the latest proposal is applied. The window paces that one, so
+// it does not wait for a batch as well.
+func (s *bulkStream) holdWindow(byteCount int) {
 	s.unappliedBytes += byteCount
 	s.leader.ExpediteProposals()
-	last.applied = func(effects storage.Effects) {
+	s.leader.proposals.ObserveLastApply(func() {
 		s.unappliedBytes -= byteCount
 		s.leader.worker.scheduleBulkJob()
-		if applied != nil {
-			applied(effects)
-		}
-	}
+	})
 }
 
 func (w *worker) postBulk(callback func()) { w.loop.Schedule(eventloop.ClassBulk, callback) }

@@ -8,10 +8,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// maxUnappliedBytes is the size of a leader's unapplied entries at which further
-// proposals wait. It bounds one record of the node's log, and the entries of one turn.
-const maxUnappliedBytes = 32 << 20
-
 // deferOutput reports whether a follower has read a step's bytes in this turn. It then
 // continues in the next one. A replica also waits for the rows of its latest entries.
 func (r *replica) deferOutput(meter storage.Meter) bool {
@@ -23,33 +19,6 @@ func (r *replica) deferOutput(meter storage.Meter) bool {
 		})
 	}
 	return r.isOutputDeferred || r.prefetchCount > 0
-}
-
-// submitBatch passes proposals to Raft, up to maxUnappliedBytes.
-//
-// Invariant: every entry fits in a peer message, or nothing behind it could commit. The
-// limits of package txn keep entries smaller. Should one not be, the leader steps down
-// without logging it, which its transactions see as a failover.
-func (l *leader) submitBatch() {
-	count := 0
-	for byteCount := l.replica.log.GetBytesAfter(l.replica.getAppliedIndex()); count < len(l.unsubmitted) && byteCount < maxUnappliedBytes; count++ {
-		if len(l.unsubmitted[count].Data) > api.MaxEntryBytes {
-			l.unsubmitted = nil
-			l.forceElection()
-			return
-		}
-		byteCount += len(l.unsubmitted[count].Data)
-	}
-	if count == 0 {
-		return
-	}
-	l.replica.group.ProposeBatch(l.unsubmitted[:count:count])
-	if l.submitTime = l.worker.loop.Now(); count < len(l.unsubmitted) {
-		l.unsubmitted, l.encoded = slices.Clone(l.unsubmitted[count:]), nil
-		return
-	}
-	l.worker.releaseBuffer(l.encoded)
-	l.unsubmitted, l.encoded = nil, nil
 }
 
 // eraseUnsendableEntries repairs the log of a leader of format version 1 that has proposed

@@ -2,28 +2,15 @@ package partition
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
-	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
+	"github.com/handoffdb/handoffdb/internal/partition/proposal"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
-	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
-	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
-	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
-)
-
-const (
-	// callTimeout is how long the answer to a call to another partition is awaited.
-	callTimeout = 5 * time.Second
-	// maxBatchDelay bounds how long proposals wait for the previous batch. It exceeds
-	// a replication round on a busy node, and keeps slower rounds pipelined.
-	maxBatchDelay = 5 * time.Millisecond
 )
 
 // leader is a replica's state during one term of leadership.
@@ -44,23 +31,9 @@ type leader struct {
 	takeoverKind api.TakeoverKind
 	isFailover   bool
 
-	// unsubmitted holds the latest proposals, which reach Raft as one batch.
-	unsubmitted []*raftlog.Entry
-	// encoded holds their commands. Raft copies them, so it returns to worker.spareBuffers.
-	encoded []byte
-	// submitTime is when Raft received the previous batch.
-	submitTime    time.Duration
-	hasBatchTimer bool
-	// hasOnlyDeferredOutcomes is set while outcomeDeferral holds back unsubmitted.
-	hasOnlyDeferredOutcomes bool
-	// proposals holds all unapplied proposals, in log order.
-	proposals []proposal
-
-	// confirmations wait for a quorum round, in the order of their rounds.
-	confirmations []confirmation
-	lastRound     uint64
-	needsRound    bool
-	callbacks     map[uint64]func(*api.Response, uint64)
+	proposals     proposal.Queue
+	confirmations proposal.Confirmations
+	caller        partitionCaller
 
 	replicator replication.Replicator
 	// announcesCommit sends the commit index at once, not with the next entry.
@@ -81,21 +54,17 @@ type leader struct {
 	excludedID uint64
 }
 
-type proposal struct {
-	// command is nil if it must be decoded from the entry.
-	command *logpb.Command
-	applied func(storage.Effects)
-	time    time.Duration
-}
-
-type confirmation struct {
-	round     uint64
-	confirmed func()
+// managerReplica is the txn.Replica of a leader's transaction manager.
+type managerReplica struct {
+	*leader
+	*partitionCaller
+	clusterView
 }
 
 func newLeader(r *replica) *leader {
 	r.worker.activateReplica(r)
-	l := &leader{replica: r, worker: r.worker, session: 1, consumptionTime: r.worker.loop.Now(), callbacks: make(map[uint64]func(*api.Response, uint64)), announcesCommit: true}
+	l := &leader{replica: r, worker: r.worker, session: 1, consumptionTime: r.worker.loop.Now(), announcesCommit: true}
+	l.proposals, l.caller = r.worker.batcher.NewQueue(r.markDirty), newPartitionCaller(r.worker, r.id)
 	l.replicator = replication.NewReplicator(l, r.log, r.worker.sendWindows, r.markDirty)
 	l.switcher = r.worker.switches.NewSwitcher(l, handoff.Replica{
 		Log: r.log, LaggingVoters: &r.lagging, Followers: &l.replicator, Wake: r.markDirty, DispatchParked: r.dispatchParked,
@@ -135,7 +104,7 @@ func (l *leader) continueImport(manager *txn.Manager, chunks [][]byte) {
 	}
 	l.manager, l.importing = manager, nil
 	l.switcher.SetTransactions(manager)
-	l.manager.Start(l, chunks)
+	l.manager.Start(&managerReplica{l, &l.caller, clusterView{l.worker.directory}}, chunks)
 	// The replica may have become idle while its own log was the last to sync.
 	l.worker.activateReplica(l.replica)
 	l.replica.dispatchParked()
@@ -147,10 +116,11 @@ func (l *leader) closeManager() {
 	if manager := cmp.Or(l.manager, l.importing); manager != nil {
 		manager.Close()
 	}
-	l.manager, l.importing, l.confirmations = nil, nil, nil
+	l.manager, l.importing = nil, nil
+	l.confirmations.DiscardCallbacks()
 	l.switcher.SetTransactions(nil)
 	l.session++
-	clear(l.callbacks)
+	l.caller.discardCallbacks()
 	l.replica.parkAll()
 }
 
@@ -164,7 +134,7 @@ func (r *replica) closeLeader() {
 	l.closeSplitStandby()
 	l.session = 0
 	l.replicator.Close()
-	r.worker.permits.DiscardProposals(len(l.proposals))
+	l.proposals.Close()
 	l.switcher.EndSwitch()
 }
 
@@ -232,123 +202,6 @@ func refuseCall(c *call, format string, arguments ...any) {
 	c.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, format, arguments...))
 }
 
-// Propose implements txn.Replica.
-func (l *leader) Propose(command *logpb.Command, applied func(storage.Effects)) {
-	l.proposeEntry(l.encodeCommand(command), proposal{command: command, applied: applied})
-}
-
-func (l *leader) encodeCommand(command *logpb.Command) *raftlog.Entry {
-	if l.encoded == nil {
-		l.encoded = l.worker.acquireBuffer()
-	}
-	start := len(l.encoded)
-	l.encoded = api.MustAppend(l.encoded, command)
-	return &raftlog.Entry{Data: l.encoded[start:]}
-}
-
-func (l *leader) proposeEntry(entry *raftlog.Entry, pending proposal) {
-	l.unsubmitted = append(l.unsubmitted, entry)
-	pending.time = l.worker.loop.Now()
-	l.proposals = append(l.proposals, pending)
-	l.worker.permits.RecordProposal()
-	l.worker.deferral.recordProposal(l, pending.command)
-	l.replica.markDirty()
-	l.worker.activateReplica(l.replica)
-}
-
-func (l *leader) popProposal() proposal {
-	first := l.proposals[0]
-	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
-	l.worker.permits.RecordApply(first.time)
-	return first
-}
-
-// deferBatch reports whether the unsubmitted proposals wait until the previous batch
-// is applied, so that a busy loop sends fewer and larger appends, or for outcomeDeferral.
-// Switches, splits and membership changes never wait.
-func (l *leader) deferBatch() bool {
-	if l.switcher.IsActive() || l.split != nil || l.isChangingMembership {
-		return false
-	}
-	if l.hasOnlyDeferredOutcomes {
-		return true
-	}
-	delay := l.submitTime + maxBatchDelay - l.worker.loop.Now()
-	isBusy := len(l.proposals) > len(l.unsubmitted) && l.worker.permits.GetProposalCount() >= l.worker.replicaStore.Settings.BusyProposalCount
-	if !isBusy || delay <= 0 {
-		return false
-	}
-	if !l.hasBatchTimer {
-		l.hasBatchTimer = true
-		l.worker.loop.After(delay, func() {
-			l.hasBatchTimer = false
-			l.replica.markDirty()
-		})
-	}
-	return true
-}
-
-// ExpediteProposals implements txn.Replica, by ending the current batch delay.
-func (l *leader) ExpediteProposals() {
-	l.submitTime, l.hasOnlyDeferredOutcomes = l.worker.loop.Now()-maxBatchDelay, false
-	l.replica.markDirty()
-}
-
-// submitProposals passes the latest proposals and confirmation round to Raft. If
-// Raft has just stepped down it drops them, and its next output closes the leader.
-func (l *leader) submitProposals() {
-	if len(l.unsubmitted) > 0 && !l.deferBatch() {
-		l.hasOnlyDeferredOutcomes = false
-		l.submitBatch()
-		l.worker.deferral.recordBatch()
-	}
-	if l.needsRound {
-		l.needsRound = false
-		l.lastRound++
-		l.requestHeartbeats()
-		l.replica.group.ConfirmLeadership(l.lastRound)
-	}
-}
-
-// ConfirmLeadership implements txn.Replica. All callers of a turn share one round.
-func (l *leader) ConfirmLeadership(confirmed func()) {
-	l.confirmations = append(l.confirmations, confirmation{l.lastRound + 1, confirmed})
-	l.needsRound = true
-	l.replica.markDirty()
-}
-
-func (l *leader) handleConfirmation(round uint64) {
-	for len(l.confirmations) > 0 && l.confirmations[0].round <= round {
-		confirmed := l.confirmations[0].confirmed
-		l.confirmations[0], l.confirmations = confirmation{}, l.confirmations[1:]
-		confirmed()
-	}
-}
-
-// CallPartition implements txn.Replica. Calls are rare, so one goes to all voters
-// instead of tracking the other partition's leader.
-func (l *leader) CallPartition(partitionID uint64, request *api.Request, answered func(*api.Response)) {
-	if answered == nil {
-		l.worker.sendToVoters(partitionID, &peerpb.Call{Request: request, CallerPartitionId: l.replica.id})
-		return
-	}
-	l.CallPartitionVia(partitionID, 0, request, func(response *api.Response, _ uint64) { answered(response) })
-}
-
-// CallPartitionVia implements txn.Replica.
-func (l *leader) CallPartitionVia(partitionID, nodeID uint64, request *api.Request, answered func(*api.Response, uint64)) {
-	w := l.worker
-	w.lastCallID++
-	id := w.lastCallID
-	request.Id, l.callbacks[id] = id, answered
-	w.loop.After(callTimeout, func() { delete(l.callbacks, id) })
-	if call := (&peerpb.Call{Request: request, CallerPartitionId: l.replica.id}); nodeID == 0 {
-		w.sendToVoters(partitionID, call)
-	} else {
-		w.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: partitionID, Body: &peerpb.PeerMessage_Call{Call: call}})
-	}
-}
-
 // GetBacklog implements txn.Replica.
 func (l *leader) GetBacklog() txn.Backlog {
 	switch permits := l.worker.permits; {
@@ -358,23 +211,6 @@ func (l *leader) GetBacklog() txn.Backlog {
 		return txn.BacklogFinite
 	}
 	return txn.BacklogNone
-}
-
-// ListRoutes implements txn.Replica.
-func (l *leader) ListRoutes(start, end []byte) []*api.Route {
-	return l.worker.directory.ListRoutes(start, end, math.MaxInt)
-}
-
-// IsKnownPartition implements txn.Replica.
-func (l *leader) IsKnownPartition(partitionID uint64) bool {
-	return l.worker.directory.GetRoute(partitionID) != nil
-}
-
-func (l *leader) handleResponse(response *api.Response, fromNodeID uint64) {
-	if answered := l.callbacks[response.Id]; answered != nil {
-		delete(l.callbacks, response.Id)
-		answered(response, fromNodeID)
-	}
 }
 
 // endTurn runs after all of Raft's output has been carried out.

@@ -136,7 +136,7 @@ func (l *leader) SendHeartbeats() {
 }
 
 func (l *leader) tickReplication() (isBusy bool) {
-	if len(l.confirmations) > 0 {
+	if l.confirmations.HasCallbacks() {
 		l.requestHeartbeats()
 	}
 	shouldSend, log := false, l.GetLogBounds()

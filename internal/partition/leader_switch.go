@@ -1,9 +1,7 @@
 package partition
 
 import (
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
-	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
@@ -24,7 +22,7 @@ func (l *leader) GetLeaderStatus() handoff.LeaderStatus {
 }
 
 func (l *leader) getLastProposedIndex() uint64 {
-	return l.replica.log.GetLastIndex() + uint64(len(l.unsubmitted))
+	return l.replica.log.GetLastIndex() + uint64(l.proposals.GetUnsubmittedCount())
 }
 
 func (w *worker) countLeaders() map[uint64]int {
@@ -39,25 +37,10 @@ func (w *worker) countLeaders() map[uint64]int {
 	return counts
 }
 
-// chunkBuffer holds the command of a loop's latest handoff chunk. One of the spare buffers would
-// have to grow for each chunk, and cost its page faults.
-type chunkBuffer struct {
-	encoded []byte
-	// proposer needs encoded until Raft has copied its proposals.
-	proposer *leader
-}
-
 // ProposeHandoff implements handoff.Source.
 func (l *leader) ProposeHandoff(chunk *logpb.HandoffChunk) {
-	buffer := &l.worker.handoffBuffer
-	if buffer.proposer != nil && len(buffer.proposer.unsubmitted) > 0 {
-		buffer.encoded = nil
-	}
-	encoded := api.MustAppend(buffer.encoded[:0], &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}})
-	if cap(encoded) <= maxSpareBufferBytes {
-		*buffer = chunkBuffer{encoded, l}
-	}
-	l.proposeEntry(&raftlog.Entry{Data: encoded}, proposal{})
+	l.proposals.AddHandoffChunk(chunk)
+	l.worker.activateReplica(l.replica)
 	l.worker.drain.RecordChunk(chunk, l.replica.locateChunk(l.getLastProposedIndex()), l.worker.replicaStore.isStopping.Load())
 	if chunk.Seal && l.switcher.IsTransferring() {
 		l.keepSealedContexts()

@@ -93,12 +93,13 @@ func (l *leader) proposeMembership(change membership.Change, c *call) {
 	next := membership.ApplyChange(l.replica.descriptor, change, l.replica.log.Term)
 	l.isChangingMembership, l.announcesCommit = true, true
 	l.excludedID = membership.FindDepartingVoter(l.replica.descriptor, next)
-	l.proposeEntry(consensus.NewChangeEntry(l.replica.descriptor, next, change.NodeID), proposal{applied: func(storage.Effects) {
+	l.proposals.AddEntry(consensus.NewChangeEntry(l.replica.descriptor, next, change.NodeID), func(storage.Effects) {
 		l.isChangingMembership = false
 		if c != nil {
 			l.respondWithRoute(c)
 		}
-	}})
+	})
+	l.worker.activateReplica(l.replica)
 }
 
 func (r *replica) applyMembershipChange(change *consensus.Change) {

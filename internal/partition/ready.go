@@ -124,7 +124,7 @@ func (r *replica) handleOutput(output consensus.Output) {
 	r.prefetchEntries(output.NewEntries)
 	for round := range output.ListConfirmedRounds() {
 		if r.leader != nil {
-			r.leader.handleConfirmation(round)
+			r.leader.confirmations.CompleteRound(round)
 		}
 	}
 }
@@ -218,15 +218,16 @@ func (r *replica) applyEntry(entry *raftlog.Entry) {
 	// The entries of a leader's own term are an empty one and then its proposals.
 	isOwn := r.leader != nil && entry.GetTerm() == r.log.Term
 	isFirst := entry.GetTerm() > r.state.State.AppliedTerm
-	var own proposal
+	var command *logpb.Command
+	var applied func(storage.Effects)
 	if isOwn && !isFirst {
-		own = r.leader.popProposal()
+		command, applied = r.leader.proposals.PopProposal()
 	}
-	decoded := storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Command: own.command}
+	decoded := storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Command: command}
 	var change *consensus.Change
-	if own.command == nil && !raftlog.IsConfiguration(entry) {
+	if command == nil && !raftlog.IsConfiguration(entry) {
 		decoded.Command = r.worker.commitDecoder.Decode(entry.Data)
-	} else if own.command == nil {
+	} else if command == nil {
 		decoded, change = decodeEntry(entry)
 	}
 	if isBulkCommand(decoded.Command) {
@@ -249,7 +250,7 @@ func (r *replica) applyEntry(entry *raftlog.Entry) {
 	} else if chunk := decoded.Command.GetHandoff(); chunk != nil {
 		r.updateStandby(chunk)
 	}
-	if own.applied != nil && r.leader != nil {
-		own.applied(effects)
+	if applied != nil && r.leader != nil {
+		applied(effects)
 	}
 }

@@ -98,7 +98,7 @@ func (l *leader) proposeSplit() {
 	l.split.isProposed, l.announcesCommit, l.consumptionTime = true, true, l.worker.loop.Now()
 	l.switcher.SealForSplit()
 	var handoff [][]byte
-	l.proposals[len(l.proposals)-1].applied = func(storage.Effects) { handoff = l.replica.state.Handoff.GetSealedChunks() }
+	l.proposals.ObserveLastApply(func() { handoff = l.replica.state.Handoff.GetSealedChunks() })
 	l.Propose(&logpb.Command{Body: &logpb.Command_Split{Split: l.split.split}}, func(storage.Effects) {
 		l.split = nil
 		l.closeManager()
@@ -129,7 +129,7 @@ func (l *leader) endSplit() {
 func (l *leader) forwardRollbackToChildren(request *api.Request) {
 	if finish := request.GetFinish(); finish != nil && !finish.Outcome.IsCommitted() && l.manager.ClaimInheritedContext(api.TransactionID(finish.TransactionId)) {
 		for _, childID := range l.replica.recentChildIDs {
-			l.CallPartition(childID, &api.Request{Body: request.Body}, nil)
+			l.caller.CallPartition(childID, &api.Request{Body: request.Body}, nil)
 		}
 	}
 }

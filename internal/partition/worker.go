@@ -17,6 +17,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
+	"github.com/handoffdb/handoffdb/internal/partition/proposal"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
@@ -37,10 +38,6 @@ const (
 	// maxIdleInterval is the longest that an idle leader goes without checking for
 	// background work.
 	maxIdleInterval = time.Minute
-	// maxSpareBufferCount and maxSpareBufferBytes bound the memory kept for encoding
-	// proposals. A buffer holds a handoff chunk, or a busy partition's batch.
-	maxSpareBufferCount = 32
-	maxSpareBufferBytes = 1 << 20
 	// maxPeerMessageCount bounds a loop's queued peer messages to a few seconds of work. That
 	// holds an election of each of 30,000 replicas.
 	maxPeerMessageCount = 1 << 17
@@ -76,12 +73,10 @@ type worker struct {
 	senderIndex    map[env.Sender]struct{}
 	sendWindows    *replication.Windows
 	bulk           bulkScheduler
-	deferral       outcomeDeferral
+	batcher        *proposal.Batcher
 	permits        *admission.Window
 	switches       *handoff.Scheduler
-	handoffBuffer  chunkBuffer
 	drain          *handoff.DrainTracker
-	spareBuffers   [][]byte
 	followerBuffer []membership.FollowerProgress
 	commitDecoder  logpb.CommitDecoder
 	snapshots      *raftsnapshot.Service
@@ -121,6 +116,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	})
 	w.prefetches = jobqueue.New(w.runtime.Go, w.loop.Post, maxPrefetchCount)
 	w.permits = admission.NewWindow(w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount)
+	w.batcher = proposal.NewBatcher(w.loop, w.permits, replicaStore.Settings.BusyProposalCount)
 	w.store.GetFormatVersion, w.resources.GetRoute = replicaStore.Directory.GetFormatVersion, replicaStore.Directory.GetRoute
 	w.elections = consensus.Scheduler{Loop: loop, Metrics: w.metrics, GetRandom: w.runtime.GetRandom}
 	w.store.SetClock(w.loop.ReadClock)
@@ -146,21 +142,6 @@ func (w *worker) endTurn() {
 	clear(w.senders)
 	w.senders = w.senders[:0]
 	w.progress.turnCount.Add(1)
-}
-
-// acquireBuffer returns an empty buffer, which may have no capacity yet.
-func (w *worker) acquireBuffer() (buffer []byte) {
-	if last := len(w.spareBuffers) - 1; last >= 0 {
-		buffer, w.spareBuffers[last] = w.spareBuffers[last], nil
-		w.spareBuffers = w.spareBuffers[:last]
-	}
-	return buffer[:0]
-}
-
-func (w *worker) releaseBuffer(buffer []byte) {
-	if len(w.spareBuffers) < maxSpareBufferCount && cap(buffer) > 0 && cap(buffer) <= maxSpareBufferBytes {
-		w.spareBuffers = append(w.spareBuffers, buffer)
-	}
 }
 
 // send queues message on sender until the end of the turn.
@@ -223,7 +204,7 @@ func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessag
 		if relayed := w.relays[body.Response.GetId()]; relayed != nil {
 			relayed.Respond(body.Response)
 		} else if r.leader != nil {
-			r.leader.handleResponse(body.Response, fromNodeID)
+			r.leader.caller.handleResponse(body.Response, fromNodeID)
 		}
 	}
 }
@@ -263,7 +244,7 @@ func (w *worker) activateReplica(r *replica) {
 func (w *worker) tick() {
 	// maxTickInterval applies if the process was paused during a tick.
 	const tickShareDivisor, maxTickInterval = 5, time.Second
-	w.deferral.tick()
+	w.batcher.Tick()
 	active, startTime := w.active, w.loop.ReadClock()
 	w.active = nil
 	for _, r := range active {

@@ -1,4 +1,4 @@
-package partition
+package proposal
 
 import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -11,44 +11,44 @@ const minDeferringBatchCount = 4
 // outcomeDeferral holds back the entries that finish committed transactions, until any
 // leader of the loop sends a batch, or until the next tick. They then share that batch's
 // syncs and packets. Such a transaction is durable and acknowledged already, and its
-// leader calls ExpediteProposals as soon as anything waits for it.
+// leader calls ExpediteBatch as soon as anything waits for it.
 type outcomeDeferral struct {
-	// leaders may have only such entries unsubmitted.
-	leaders []*leader
+	// queues may have only such entries unsubmitted.
+	queues []*Queue
 	// batchCount counts the batches since the last tick, and previousBatchCount those before it.
 	batchCount, previousBatchCount int
 }
 
 // recordProposal follows the proposal of command, which is nil for a configuration change.
-func (d *outcomeDeferral) recordProposal(l *leader, command *logpb.Command) {
-	if l.worker.permits.GetProposalCount() >= l.worker.replicaStore.Settings.BusyProposalCount {
+func (d *outcomeDeferral) recordProposal(q *Queue, command *logpb.Command) {
+	if q.batcher.isBusy() {
 		// A busy loop batches anyway, and deferred entries would occupy its window of permits.
-		d.resumeLeaders()
+		d.resumeQueues()
 	} else if !command.GetFinish().GetOutcome().IsCommitted() || d.previousBatchCount < minDeferringBatchCount {
-		l.hasOnlyDeferredOutcomes = false
-	} else if len(l.unsubmitted) == 1 {
-		l.hasOnlyDeferredOutcomes = true
-		d.leaders = append(d.leaders, l)
+		q.hasOnlyDeferredOutcomes = false
+	} else if len(q.unsubmitted) == 1 {
+		q.hasOnlyDeferredOutcomes = true
+		d.queues = append(d.queues, q)
 	}
 }
 
 func (d *outcomeDeferral) recordBatch() {
 	d.batchCount++
-	d.resumeLeaders()
+	d.resumeQueues()
 }
 
 func (d *outcomeDeferral) tick() {
 	d.previousBatchCount, d.batchCount = d.batchCount, 0
-	d.resumeLeaders()
+	d.resumeQueues()
 }
 
-func (d *outcomeDeferral) resumeLeaders() {
-	for _, l := range d.leaders {
-		if l.hasOnlyDeferredOutcomes {
-			l.hasOnlyDeferredOutcomes = false
-			l.replica.markDirty()
+func (d *outcomeDeferral) resumeQueues() {
+	for _, q := range d.queues {
+		if q.hasOnlyDeferredOutcomes {
+			q.hasOnlyDeferredOutcomes = false
+			q.wake()
 		}
 	}
-	clear(d.leaders)
-	d.leaders = d.leaders[:0]
+	clear(d.queues)
+	d.queues = d.queues[:0]
 }

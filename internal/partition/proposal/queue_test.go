@@ -1,0 +1,85 @@
+package proposal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/admission"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+)
+
+const testBusyCount = 3
+
+// testQueue is the only queue of a loop with a manual clock.
+type testQueue struct {
+	Queue
+	now     time.Duration
+	isWoken bool
+}
+
+func newTestQueue() *testQueue {
+	q := &testQueue{}
+	loop := eventloop.New(func() time.Duration { return q.now }, func() {})
+	q.Queue = NewBatcher(loop, admission.NewWindow(loop, &metrics.Counters{}, 64, 1), testBusyCount).NewQueue(func() { q.isWoken = true })
+	return q
+}
+
+func (q *testQueue) submitDueBatch(t *testing.T, unappliedBytes int) (entryCount int) {
+	require.True(t, q.IsBatchDue(false))
+	require.NoError(t, q.SubmitBatch(unappliedBytes, func(entries []*raftlog.Entry) { entryCount = len(entries) }))
+	return entryCount
+}
+
+func TestBusyLoopDelaysBatchUntilTimeout(t *testing.T) {
+	q := newTestQueue()
+	for range testBusyCount - 1 {
+		q.AddCommand(&logpb.Command{}, nil)
+		q.submitDueBatch(t, 0)
+	}
+	q.AddCommand(&logpb.Command{}, nil)
+	require.False(t, q.IsBatchDue(false))
+	require.True(t, q.IsBatchDue(true))
+
+	q.now, q.isWoken = maxBatchDelay, false
+	q.batcher.loop.RunTurn()
+	require.True(t, q.isWoken)
+	require.True(t, q.IsBatchDue(false))
+}
+
+func TestCommittedOutcomeWaitsAtMostUntilNextTick(t *testing.T) {
+	q := newTestQueue()
+	for range minDeferringBatchCount {
+		q.AddCommand(&logpb.Command{}, nil)
+		q.submitDueBatch(t, 0)
+		q.PopProposal()
+	}
+	q.batcher.Tick()
+	finish := &api.Finish{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}}
+	q.AddCommand(&logpb.Command{Body: &logpb.Command_Finish{Finish: finish}}, nil)
+	require.False(t, q.IsBatchDue(false))
+	q.batcher.Tick()
+	require.True(t, q.IsBatchDue(false))
+}
+
+func TestBatchEndsAtLimitOfUnappliedBytes(t *testing.T) {
+	q := newTestQueue()
+	for range 3 {
+		q.AddEntry(&raftlog.Entry{Data: make([]byte, 10)}, nil)
+	}
+	require.Equal(t, 2, q.submitDueBatch(t, maxUnappliedBytes-11))
+	require.Equal(t, 1, q.GetUnsubmittedCount())
+}
+
+func TestHandoffChunkDoesNotOverwriteUnsubmittedOne(t *testing.T) {
+	q := newTestQueue()
+	q.AddHandoffChunk(&logpb.HandoffChunk{Contexts: []byte("first")})
+	other := q.batcher.NewQueue(func() {})
+	other.AddHandoffChunk(&logpb.HandoffChunk{Contexts: []byte("other")})
+	require.Contains(t, string(q.unsubmitted[0].Data), "first")
+}
