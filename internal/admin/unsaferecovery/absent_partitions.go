@@ -20,10 +20,6 @@ func (r *Runner) resolveAbsentPartitions(ctx context.Context, absentIDs []uint64
 		request := &api.Request{Body: &api.Request_ResolveAbsent{ResolveAbsent: &api.ResolveAbsent{PartitionIds: absentIDs}}}
 		err := r.admin.VisitLeaders(ctx, request, func(call *router.Call) error {
 			unknownIDs = append(unknownIDs, call.Response.GetUnknownPartitionIds()...)
-			if router.GetErrorCode(call.Err) == api.ErrorCode_ERROR_CODE_INVALID {
-				// A build of format version 2 lacks the request, and cannot take part in an unsafe recovery.
-				return nil
-			}
 			return call.Err
 		})
 		if err != nil || len(unknownIDs) == 0 {

@@ -13,12 +13,9 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
-
-// recoveryFormatVersion is the first format version whose builds report their logs, and
-// do not take a lost record for an abort. It need not be active, which takes the metadata group.
-const recoveryFormatVersion = 2
 
 const (
 	// planTimeout is how long a plan waits for consistent reports. It exceeds a usual flush.
@@ -143,8 +140,8 @@ func (r *Runner) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*
 		return nil, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.Nodes)) {
-		if version := s.Nodes[id].Formats.GetMax(); version < recoveryFormatVersion {
-			return nil, fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, version, recoveryFormatVersion)
+		if version := s.Nodes[id].Formats.GetMax(); version < format.MinVersion {
+			return nil, fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, version, format.MinVersion)
 		}
 		if s.Nodes[id].RecoveryLock.GetIsResuming() {
 			return nil, fmt.Errorf("node %d is resuming a partition: %w", id, errUnsettled)

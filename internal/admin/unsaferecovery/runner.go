@@ -3,7 +3,6 @@ package unsaferecovery
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -50,14 +49,6 @@ func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
 		}
 		if err != nil {
 			return err
-		}
-	}
-	// Any node may log a lost outcome, which a build of format version 1 would misread.
-	if slices.ContainsFunc(plan.Partitions, (*PartitionRecovery).expiresTransactions) {
-		for _, nodeID := range slices.Sorted(maps.Keys(plan.survey.Nodes)) {
-			if _, err := r.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_AcceptLoss{AcceptLoss: &api.AcceptLoss{}}}, resumeTimeout); err != nil {
-				return err
-			}
 		}
 	}
 	// The metadata partition, which may be in the plan, allocates the new IDs. A source that is
@@ -138,9 +129,6 @@ func (r *Runner) lockNodes(ctx context.Context, s *admin.Survey, runID uint64) (
 	offsets := clockOffsets{}
 	for _, nodeID := range slices.Sorted(maps.Keys(s.Nodes)) {
 		lock := s.Nodes[nodeID].RecoveryLock
-		if lock == nil {
-			return nil, fmt.Errorf("node %d runs a build that cannot check an unsafe recovery: restart it with the build of this command", nodeID)
-		}
 		request := &api.Request{Body: &api.Request_LockRecovery{LockRecovery: &api.LockRecovery{RunId: runID, Version: lock.Version}}}
 		response, err := r.router.CallNode(ctx, nodeID, request, admin.NodeTimeout)
 		if err != nil {
