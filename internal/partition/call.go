@@ -112,7 +112,7 @@ func (w *worker) redirect(c *call, route *api.Route) {
 	}
 	failure := &api.Error{Code: api.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route, Unexecuted: !c.wasExecuted}
 	if c.replica != nil {
-		failure.Message = c.replica.describeLoss()
+		failure.Message = c.replica.rejoin.DescribeLoss()
 		if failure.Message == "" && route.LeaderId == 0 {
 			failure.Message = c.replica.describeMissingQuorum()
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/rejoin"
 )
 
 // claimTable lists a node's replicas, and the key ranges that they occupy in the engine. A
@@ -150,15 +151,10 @@ func (t *claimTable) findAncestor(partition *api.Descriptor) (ancestor *api.Desc
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.byStart.DescendLessOrEqual(partition, func(claim *api.Descriptor) bool {
-		if isAncestor(claim, partition) {
+		if rejoin.IsAncestor(claim, partition) {
 			ancestor = claim
 		}
 		return false
 	})
 	return ancestor
-}
-
-// isAncestor reports whether other predates the split that created partition.
-func isAncestor(other, partition *api.Descriptor) bool {
-	return partition.Id != api.MetadataPartitionID && other.Id != partition.Id && other.ContainsKey(partition.Start)
 }

@@ -1,19 +1,16 @@
 package partition
 
 import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
-	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// A start turns the node's nodeenv.DiskEvidence into flags of each replica's log, which last
-// until that replica has caught up. A copy marks the replica. A dropped tail counts only in
-// api.FindLostVoters. See journal/file-identity.md and journal/log-tail.md.
+// applyDiskEvidence must precede the replicas' first messages. See journal/file-identity.md and
+// journal/log-tail.md.
 //
-// Invariant: the evidence is cleared only once the flags are durable.
-//
-// Invariant: an operator's confirmation clears only a mark whose sole cause is the copy.
-
-// applyDiskEvidence must precede the replicas' first messages.
+// Invariant: the evidence is cleared only once the replicas' flags are durable.
 func (s *ReplicaStore) applyDiskEvidence() {
 	evidence := s.DiskEvidence
 	if evidence == (nodeenv.DiskEvidence{}) {
@@ -21,11 +18,13 @@ func (s *ReplicaStore) applyDiskEvidence() {
 	}
 	if evidence.IsCopy {
 		// The original may have had replicas in those ranges.
-		s.intactRanges.ancestors = nil
-		storage.DeleteIntactRanges(s.Engine)
+		s.intactRanges.DeleteAncestors()
 	}
 	for _, w := range s.workers {
-		w.applyDiskEvidence(evidence)
+		for _, r := range w.replicas.Members() {
+			r.rejoin.ApplyDiskEvidence(evidence)
+		}
+		w.rejoin.ApplyDiskEvidence(evidence, w.logs)
 	}
 	s.runOnWorkers(func(_ int, w *worker, finished func()) { w.logs.CallAfterSync(finished) }, func() {
 		s.Runtime.Go(func() {
@@ -35,20 +34,16 @@ func (s *ReplicaStore) applyDiskEvidence() {
 	})
 }
 
-func (w *worker) applyDiskEvidence(evidence nodeenv.DiskEvidence) {
-	for _, r := range w.replicas.Members() {
-		r.log.HasDroppedTail = r.log.HasDroppedTail || evidence.HasDroppedTail
-		switch {
-		case evidence.IsCopy && !r.log.HasLostData:
-			r.setMark(true)
-			r.log.IsUnconfirmedCopy = true
-		case evidence.IsConfirmed && r.log.IsUnconfirmedCopy:
-			r.setMark(false)
+// markUnloggedChildren passes HasLostData on to the replicas that the engine has and the log
+// does not. A crash leaves a child in that state, and its parent precedes it.
+func (s *ReplicaStore) markUnloggedChildren(isLogged map[uint64]bool) {
+	var previous *replica
+	s.claims.byStart.Ascend(func(partition *api.Descriptor) bool {
+		r := s.getWorker(partition.Id).replicasByID[partition.Id]
+		if !isLogged[r.id] && previous != nil && previous.log.HasLostData && slices.Equal(previous.descriptor.End, partition.Start) {
+			r.rejoin.RecordLostData()
 		}
-		r.writeRecord(nil)
-	}
-	for _, log := range w.emptyLogs {
-		log.HasLostData = log.HasLostData || evidence.IsCopy
-	}
-	w.rewriteEmptyLogs()
+		previous = r
+		return true
+	})
 }

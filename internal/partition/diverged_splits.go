@@ -2,32 +2,15 @@ package partition
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // Diverged logs split independently, and a diverged metadata partition allocates an ID twice.
 // Their children then overlap the other log's partitions, or share an ID or a start with one.
 // All of them stop. The recovery narrows the ranges, and replaces those with a shared ID or start.
-
-// stopSplitOffPartitions passes a divergence on to the partitions that start in the range of the state.
-func (r *replica) stopSplitOffPartitions() {
-	if r.state == nil || r.id == api.MetadataPartitionID || !r.hasDiverged() {
-		return
-	}
-	body := &peerpb.PeerMessage_Divergence{Divergence: r.describeHistory()}
-	for _, route := range r.worker.directory.ListRoutes(r.descriptor.Start, r.descriptor.End, math.MaxInt) {
-		if other := route.Partition; other.Id != r.id && r.descriptor.ContainsKey(other.Start) {
-			for _, nodeID := range other.ListReplicas() {
-				r.worker.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: other.Id, Body: body})
-			}
-		}
-	}
-}
 
 // notifyOverlappingReplicas shows partition to the local replicas that it may replace, or that have its start.
 func (s *ReplicaStore) notifyOverlappingReplicas(partition *api.Descriptor) {
@@ -47,7 +30,7 @@ func (r *replica) checkConflictingSplit(other *api.Descriptor) {
 	switch {
 	case other.Replaces(r.descriptor):
 		r.deleteReplica(r.descriptor)
-	case r.state == nil || r.hasDiverged() || r.descriptor.Replaces(other):
+	case r.state == nil || r.rejoin.HasDiverged() || r.descriptor.Replaces(other):
 	case other.Id == r.id:
 		r.stopForDivergence(other.Generation)
 	// An unsafe recovery gives a lost child's range a new ID, and that child may return.

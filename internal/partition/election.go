@@ -11,7 +11,7 @@ import (
 func (r *replica) shouldCampaign() bool {
 	view := r.worker.view
 	return !r.isPaused() && r.leader == nil && r.isVoter() && !r.hasHealthyLeader() &&
-		!view[r.worker.nodeID].IsStalled && view.CanReachMajority(r.descriptor) && !r.isSupersededBy(r.getNewestDescriptor())
+		!view[r.worker.nodeID].IsStalled && view.CanReachMajority(r.descriptor) && !r.rejoin.IsSupersededBy(r.getNewestDescriptor())
 }
 
 // scheduleElection plans a campaign if the partition has no healthy leader.
@@ -35,13 +35,13 @@ func (r *replica) campaign() {
 		r.election.SkipCampaign()
 		return
 	}
-	if r.isBelowFloor(r.log.GetLastPosition()) {
+	if r.rejoin.IsBelowFloor(r.log.GetLastPosition()) {
 		r.election.FailCampaign()
 		// The voter with the newer log may have lost its whole replica since. A probe
 		// makes it create an empty one, whose own probe lowers the floor.
 		for _, id := range r.descriptor.Voters {
 			if id != r.worker.nodeID {
-				r.sendRecoveryProbe(id)
+				r.rejoin.SendProbe(id)
 			}
 		}
 	} else {
@@ -66,7 +66,7 @@ func (r *replica) checkCandidate(request consensus.Message) bool {
 		return false
 	}
 	position := request.GetCandidatePosition()
-	if r.isBelowFloor(position) {
+	if r.rejoin.IsBelowFloor(position) {
 		w.metrics.Increment(metrics.VotesWithheld)
 		return false
 	}
@@ -105,7 +105,7 @@ func (r *replica) shouldIgnoreLeader(message consensus.Message) bool {
 // has arrived. It skips the pre-vote. A stopping node leaves the handoff to the other
 // voters, since it could consume it and exit before its own seal.
 func (r *replica) campaignIfAsked() {
-	if r.election.ConsumeTakeOver() && !r.isBelowFloor(r.log.GetLastPosition()) && !r.worker.replicaStore.isStopping.Load() {
+	if r.election.ConsumeTakeOver() && !r.rejoin.IsBelowFloor(r.log.GetLastPosition()) && !r.worker.replicaStore.isStopping.Load() {
 		r.election.StartPlannedCampaign()
 		r.markDirty()
 	}

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -17,8 +16,8 @@ import (
 // parent's replica on this node. It recovers and votes meanwhile, so a partition that was
 // split off during a node's absence regains its third voter as early as the others do.
 //
-// Invariant: its term, vote, mark and progress outlast a restart, and pass to the replica that replaces it.
-// It may be unmarked, so the recovery of a voter with an old disk relies on them.
+// Invariant: its hard state outlasts a restart, and passes to the replica that replaces it.
+// It may count as intact, so the recovery of a voter with an old disk relies on that state.
 
 // handleMessageWithoutReplica answers probes, and creates an empty replica when
 // another replica addresses one that the directory expects here.
@@ -26,13 +25,7 @@ func (w *worker) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.
 	partition := w.directory.GetRoute(message.PartitionId).GetPartition()
 	switch body := message.Body.(type) {
 	case *peerpb.PeerMessage_RecoveryProbe:
-		probe, log := body.RecoveryProbe, cmp.Or(w.emptyLogs[message.PartitionId], &raftlog.Log{})
-		reply := &api.RecoveryReply{
-			Nonce: probe.Nonce, RecoveryCount: &probe.RecoveryCount, Partition: partition, Term: log.Term, Progress: log.Progress,
-			CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(), IsRecovering: true,
-			HeldIndex: log.Progress.FindEntry(fromNodeID).GetHeldIndex(), Marked: new(w.needsMark(partition) || log.IsOlderThan(probe.ExpectedProgress)),
-		}
-		w.sendRecoveryReply(message.PartitionId, fromNodeID, probe.RelayNodeId, reply)
+		w.rejoin.AnswerProbe(message.PartitionId, fromNodeID, body.RecoveryProbe)
 	case *peerpb.PeerMessage_Partition:
 		// No other message would create a voter if all voters have lost their disks.
 		if fromNodeID != w.nodeID || !w.replicaStore.isExpectedToVote(partition) {
@@ -43,22 +36,16 @@ func (w *worker) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.
 		return
 	}
 	if partition.HasReplica(w.nodeID) && w.ensureDurableRemoval(partition.Id) && w.replicaStore.claims.addEmptyReplica(partition) {
-		w.addReplica(partition, nil, &raftlog.Log{HasLostData: w.needsMark(partition)}).startRecovery()
+		w.addReplica(partition, nil, &raftlog.Log{HasLostData: w.rejoin.MayHaveLostData(partition)}).startRecovery()
 	}
 }
 
-// needsMark reports whether the node may have lost entries of partition, of which it has no replica.
-func (w *worker) needsMark(partition *api.Descriptor) bool {
-	return w.hasMarkedEmptyLog(partition.GetId()) || !w.replicaStore.isIntact(partition)
-}
-
-// hasMarkedEmptyLog reports whether the empty replica of partitionID, in this or an earlier run, is marked.
-func (w *worker) hasMarkedEmptyLog(partitionID uint64) bool {
-	log := w.emptyLogs[partitionID]
+// hasEmptyReplicaLostData covers the empty replica of partitionID in this or an earlier run.
+func (w *worker) hasEmptyReplicaLostData(partitionID uint64) bool {
 	if empty := w.replicasByID[partitionID]; empty != nil {
-		log = empty.log
+		return empty.log.HasLostData
 	}
-	return log != nil && log.HasLostData
+	return w.rejoin.HasEmptyLogLostData(partitionID)
 }
 
 func (s *ReplicaStore) isExpectedToVote(partition *api.Descriptor) bool {
@@ -96,30 +83,12 @@ func (s *ReplicaStore) keepEmptyLogs(logs map[uint64]*raftlog.Log) {
 			s.logLostEntries(id, 0, log.Commit)
 		}
 		if log.WasEmpty() || hasLostState {
-			w.emptyLogs[id] = &raftlog.Log{
+			w.rejoin.KeepEmptyLog(id, &raftlog.Log{
 				Term: log.Term, Vote: log.Vote, HasLostData: log.HasLostData || hasLostState,
 				Progress: log.Progress, RecoveryCount: log.RecoveryCount,
-			}
+			})
 		}
 	}
-}
-
-// rewriteEmptyLogs is part of a checkpoint.
-func (w *worker) rewriteEmptyLogs() {
-	for _, id := range slices.Sorted(maps.Keys(w.emptyLogs)) {
-		w.logs.WriteHardState(id, w.emptyLogs[id])
-	}
-}
-
-// inheritVote gives a new replica the term, the vote and the progress of the empty one before it.
-func (r *replica) inheritVote() {
-	if previous := r.worker.emptyLogs[r.id]; previous != nil && previous.Term >= r.log.Term {
-		r.log.Term, r.log.Vote = previous.Term, previous.Vote
-	}
-	if previous := r.worker.emptyLogs[r.id]; previous != nil {
-		r.log.Progress, r.log.RecoveryCount = previous.Progress, previous.RecoveryCount
-	}
-	delete(r.worker.emptyLogs, r.id)
 }
 
 // findBlockingAncestor returns the descriptor of the replica that holds this one's range, or nil.
@@ -139,9 +108,9 @@ func (r *replica) describeBlockingAncestor() string {
 }
 
 // continueFrom starts a replica that replaces empty, which has recovered.
-func (r *replica) continueFrom(empty *replica) {
-	r.recovery = empty.recovery
-	r.writeReset()
+func (r *replica) continueFrom(empty *replica, isNewSplit bool) {
+	r.rejoin.InheritRecovery(&empty.rejoin, isNewSplit)
+	r.log.WriteReset()
 	r.startRaft()
 	r.markDirty()
 }

@@ -38,5 +38,5 @@ func (r *replica) eraseUnsendableEntries() {
 		erased = append(erased, &raftlog.Entry{Index: entry.Index, Term: entry.Term})
 	}
 	r.log.AppendEntries(erased)
-	r.writeRecord(erased)
+	r.log.WriteRecord(erased)
 }

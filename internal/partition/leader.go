@@ -71,7 +71,7 @@ func newLeader(r *replica) *leader {
 	})
 	// The followers must exist before the log has the term's first entry.
 	l.visitFollowers(func(*replication.Follower) {})
-	l.excludedID = membership.FindDepartingVoter(l.replica.descriptor, r.listPendingDescriptors()...)
+	l.excludedID = membership.FindDepartingVoter(l.replica.descriptor, r.group.ListPendingDescriptors()...)
 	return l
 }
 

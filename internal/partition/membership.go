@@ -35,7 +35,7 @@ func (l *leader) planMembership(responderID uint64, report *peerpb.LivenessRepor
 		})
 	})
 	progress := membership.Progress{
-		LeaderID: w.nodeID, Followers: w.followerBuffer, LaggingIDs: r.lagging.ListIDs(), AdditionIndex: r.mark.additionIndex,
+		LeaderID: w.nodeID, Followers: w.followerBuffer, LaggingIDs: r.lagging.ListIDs(), AdditionIndex: r.additionIndex,
 		HasDiskShortage: l.GetDiskShortage().State != api.DiskState_DISK_STATE_NORMAL,
 	}
 	return membership.PlanChange(r.descriptor, w.getMembershipPolicy(), progress, membership.Liveness{View: w.view, ResponderID: responderID, Report: report})
@@ -81,7 +81,7 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 		refuseCall(c, "%v", err)
 	case change.Kind == membership.NoChange:
 		l.respondWithRoute(c)
-	case change.Kind == membership.AddLearner && !r.canAddReplica(change.NodeID):
+	case change.Kind == membership.AddLearner && !r.rejoin.CanAddReplica(change.NodeID):
 		refuseCall(c, "node %d is the only voter of partition %d: restart it with a --join that lists %s", w.nodeID, r.id, w.directory.GetNode(change.NodeID).GetAddress())
 	default:
 		l.proposeMembership(change, c)
@@ -106,12 +106,12 @@ func (r *replica) applyMembershipChange(change *consensus.Change) {
 	r.group.ApplyChange(change)
 	// Without the commit index in the log, a restart would wait for a voter that this
 	// change has excluded.
-	r.writeRecord(nil)
+	r.log.WriteRecord(nil)
 	r.setDescriptor(r.state.State.Partition)
 	if r.leader == nil {
 		return
 	}
-	r.leader.excludedID = membership.FindDepartingVoter(r.descriptor, r.listPendingDescriptors()...)
+	r.leader.excludedID = membership.FindDepartingVoter(r.descriptor, r.group.ListPendingDescriptors()...)
 	// An earlier leader may have proposed the removal.
 	if removedID := change.GetRemovedID(); removedID != 0 {
 		r.leader.dropFollower(removedID)
@@ -122,11 +122,11 @@ func (r *replica) applyMembershipChange(change *consensus.Change) {
 // setDescriptor adopts the applied descriptor. children are those of a split.
 func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Descriptor) {
 	if len(partition.ListReplicas()) > len(r.descriptor.ListReplicas()) {
-		r.mark.additionIndex = r.getAppliedIndex()
+		r.additionIndex = r.getAppliedIndex()
 	}
 	r.descriptor = partition
 	r.worker.replicaStore.updateClaims(append(children, partition)...)
-	r.pruneProgress()
+	r.rejoin.PruneProgress()
 	r.removeIfExcluded(partition)
 	r.scheduleElection()
 }

@@ -38,9 +38,9 @@ func (s *ReplicaStore) checkpointIfDue() {
 	s.runOnWorkers(func(_ int, w *worker, finished func()) {
 		w.store.Flush()
 		for _, r := range w.replicas.Members() {
-			r.writeRecord(r.log.ListAfter(r.getAppliedIndex()))
+			r.log.WriteRecord(r.log.ListAfter(r.getAppliedIndex()))
 		}
-		w.rewriteEmptyLogs()
+		w.rejoin.RewriteEmptyLogs(w.logs)
 		w.logs.CallAfterSync(func() { w.logs.SaveLogs(finished) })
 	}, func() {
 		s.Runtime.Go(func() {

@@ -22,7 +22,7 @@ func (r *replica) step(message consensus.Message) {
 	}
 	// Recovery does not ask a voter whose demotion has committed, so no election may
 	// rest on that voter and one other, whose disk could forget the term.
-	if message.GetKind() == consensus.KindVoteResponse && message.GetFrom() == membership.FindDepartingVoter(r.descriptor, r.listPendingDescriptors()...) {
+	if message.GetKind() == consensus.KindVoteResponse && message.GetFrom() == membership.FindDepartingVoter(r.descriptor, r.group.ListPendingDescriptors()...) {
 		return
 	}
 	if r.group.StepMessage(message) {
@@ -35,7 +35,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMess
 	if r.isPaused() || err != nil || !r.checkRaftHistory(fromNodeID, message, envelope.History) {
 		return
 	}
-	r.observeRaftSender(fromNodeID, envelope.Marked)
+	r.rejoin.ObserveSender(fromNodeID, envelope.Marked)
 	if r.leader != nil && r.leader.interceptNewerTerm(message) {
 		return
 	}
@@ -48,11 +48,11 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMess
 		if r.shouldIgnoreLeader(message) {
 			return
 		}
-		if message.GetKind() == consensus.KindHeartbeat && !r.checkAcknowledgedIndex(fromNodeID, message.GetCommitIndex()) {
+		if message.GetKind() == consensus.KindHeartbeat && !r.rejoin.CheckAcknowledgedIndex(fromNodeID, message.GetCommitIndex()) {
 			return
 		}
 		r.log.ReplicatedIndex = envelope.ProgressIndex
-		r.mergeProgress(envelope.Progress)
+		r.rejoin.MergeProgress(envelope.Progress)
 		r.updateReceiveLag()
 		if message.GetTerm() >= r.log.Term {
 			r.setLaggingVoters(envelope.LaggingVoters)
@@ -95,7 +95,7 @@ func (r *replica) processOutput(mayDefer bool) {
 	} else {
 		r.campaignIfAsked()
 	}
-	r.clearMarkIfCurrent()
+	r.rejoin.ClearLostDataIfCurrent()
 	r.log.ReleaseEntries()
 }
 
@@ -137,7 +137,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 		r.leader = newLeader(r)
 	}
 	if r.group.GetLeaderID() != 0 && r.leader == nil {
-		r.recovery.needsHistoryPoint = false
+		r.rejoin.RecordHistoryPoint()
 	}
 	r.worker.directory.SetLeader(r.id, r.group.GetLeaderID(), r.log.Term)
 	r.updateCounted()
@@ -149,7 +149,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 func (r *replica) appendEntries(task consensus.Task, needsRecord bool) {
 	if needsRecord {
 		r.log.AppendEntries(task.GetEntries())
-		r.writeRecord(task.GetEntries())
+		r.log.WriteRecord(task.GetEntries())
 	}
 	if task.HasResponses() {
 		r.log.CallAfterSync(func() { r.deliverResponses(task) })
@@ -170,12 +170,12 @@ func (r *replica) deliverResponses(task consensus.Task) {
 
 func (r *replica) sendRaftMessage(message consensus.Message) {
 	// Only the history point shows whether a learner's answer is about the same log.
-	if r.leader != nil && r.recovery.needsHistoryPoint && !r.descriptor.HasVoter(message.GetTo()) {
+	if r.leader != nil && r.rejoin.NeedsHistoryPoint() && !r.descriptor.HasVoter(message.GetTo()) {
 		return
 	}
-	envelope := &peerpb.RaftMessage{ProgressIndex: r.updateReportedIndex(), Marked: r.isMarked()}
+	envelope := &peerpb.RaftMessage{ProgressIndex: r.updateReportedIndex(), Marked: r.rejoin.HasLostData()}
 	if r.needsHistory(message) {
-		envelope.History = r.describeHistory()
+		envelope.History = r.rejoin.DescribeHistory()
 	}
 	if message.IsFromLeader() {
 		envelope.ProgressIndex = r.log.ReplicatedIndex

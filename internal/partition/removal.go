@@ -56,14 +56,13 @@ func (w *worker) ensureDurableRemoval(partitionID uint64) (isDurable bool) {
 // A leader that seems healthy replaces no probe, since it may have been lost while this process was paused.
 func (r *replica) needsComparison(successor *api.Descriptor) bool {
 	// A replica that moves back applies its own earlier removal, so successor may precede the split.
-	return r.hasSplitOffRows(r.getNewestDescriptor()) || r.state != nil && successor.Generation > r.descriptor.Generation && !r.isSupersededBy(successor)
+	return r.hasSplitOffRows(r.getNewestDescriptor()) || r.state != nil && successor.Generation > r.descriptor.Generation && !r.rejoin.IsSupersededBy(successor)
 }
 
 // hasJustBegunComparison reports whether the wait of needsComparison is in its first ticks. An
 // ordinary move causes such a wait, which must not make its source unready.
 func (r *replica) hasJustBegunComparison() bool {
-	const graceTickCount = 3
-	return !r.group.IsStarted() && r.recovery.tickCount < graceTickCount && !r.getNewestDescriptor().HasReplica(r.worker.nodeID)
+	return r.rejoin.HasJustStarted() && !r.getNewestDescriptor().HasReplica(r.worker.nodeID)
 }
 
 // deleteIfCompared ends the wait of needsComparison. A member with state replies only if it finds no conflict.
@@ -73,7 +72,7 @@ func (r *replica) deleteIfCompared(peerID uint64, reply *api.RecoveryReply) {
 	if reply.Partition.GetGeneration() > newest.Generation {
 		return
 	}
-	if !newest.HasReplica(r.worker.nodeID) && newest.HasReplica(peerID) && reply.Last.GetIndex() >= max(r.getAppliedIndex(), 1) && !r.hasDiverged() &&
+	if !newest.HasReplica(r.worker.nodeID) && newest.HasReplica(peerID) && reply.Last.GetIndex() >= max(r.getAppliedIndex(), 1) && !r.rejoin.HasDiverged() &&
 		r.confirmSplitOffRanges(newest) {
 		r.deleteReplica(newest)
 	}

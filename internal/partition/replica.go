@@ -2,7 +2,6 @@ package partition
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -14,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
+	"github.com/handoffdb/handoffdb/internal/partition/rejoin"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -34,8 +34,7 @@ type replica struct {
 	// group is started once recovery has ended.
 	group    consensus.Group
 	election consensus.Election
-	recovery recovery
-	mark     markState
+	rejoin   rejoin.Machine
 	lagging  membership.LaggingVoters
 	// receiveLag is that of a follower.
 	receiveLag receiveLag
@@ -56,6 +55,9 @@ type replica struct {
 
 	// calls holds the unanswered requests, whether parked or executing.
 	calls indexset.Set[*call]
+	// additionIndex is at or above the last entry that added a replica. A learner's report
+	// of a lower applied index may come from an earlier replica on its node.
+	additionIndex uint64
 	// reportedIndex is the applied index in the replica's last Raft message.
 	reportedIndex uint64
 	commitCount   uint64
@@ -72,13 +74,10 @@ func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition
 	r := &replica{worker: w, id: descriptor.Id, descriptor: descriptor, state: state, log: log}
 	r.incoming, r.outgoing = w.snapshots.NewReceiver(r.id, r), w.snapshots.NewSender(r.id)
 	r.lagging = w.replicaStore.laggingVoters.NewList(r.id)
-	r.group = consensus.NewGroup(w.nodeID, r.id, log, r.getAppliedState)
+	r.group = consensus.NewGroup(w.nodeID, r.id, log, r.GetAppliedState)
 	r.election = consensus.NewElection(&r.group, &w.elections)
-	r.inheritVote()
-	r.initializeRecoveryCount()
 	w.logs.OpenLog(r.id, log, raftlog.Consumer{GetAppliedIndex: r.getAppliedIndex, IsLeader: func() bool { return r.leader != nil }, HandleRead: r.markDirty})
-	r.recovery.nonce = w.runtime.GetRandom()
-	w.replicaStore.intactRanges.setReplica(r.id, !log.HasLostData)
+	r.rejoin = w.rejoin.NewMachine(r.id, log, &r.group, r)
 	w.replicasByID[r.id] = r
 	w.replicas.Add(r)
 	return r
@@ -86,12 +85,12 @@ func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition
 
 // addStoredReplica adds a replica whose state is in the engine, and that has no log yet.
 // It replaces an empty one.
-func (w *worker) addStoredReplica(descriptor *api.Descriptor, isMarked bool) *replica {
+func (w *worker) addStoredReplica(descriptor *api.Descriptor, hasLostData bool) *replica {
 	if empty := w.replicasByID[descriptor.Id]; empty != nil {
 		empty.close()
-		w.emptyLogs[descriptor.Id] = empty.log
+		w.rejoin.KeepEmptyLog(descriptor.Id, empty.log)
 	}
-	state, log := w.store.Load(descriptor.Id, w.loop.Now()), &raftlog.Log{HasLostData: isMarked}
+	state, log := w.store.Load(descriptor.Id, w.loop.Now()), &raftlog.Log{HasLostData: hasLostData}
 	log.AlignWith(state.State)
 	return w.addReplica(descriptor, state, log)
 }
@@ -118,17 +117,17 @@ func (w *worker) loadReplica(partitionID uint64, log *raftlog.Log, pages []logst
 	return childIDs
 }
 
-// alignReplayedLog makes the log continue from the state, and marks the replica if committed
+// alignReplayedLog makes the log continue from the state, and records lost data if committed
 // entries are in neither.
 func (r *replica) alignReplayedLog() {
 	loggedCommit := r.log.Commit
 	isDropped := r.log.AlignWith(r.state.State)
 	if loggedCommit > r.log.GetLastIndex() {
 		r.worker.replicaStore.logLostEntries(r.id, r.log.GetLastIndex(), loggedCommit)
-		r.writeMark(true)
+		r.rejoin.RecordLostData()
 	}
 	if isDropped {
-		r.writeReset()
+		r.log.WriteReset()
 	}
 }
 
@@ -140,19 +139,19 @@ func (s *ReplicaStore) logLostEntries(partitionID, lastIndex, commitIndex uint64
 // startRaft lets the replica take part in its partition.
 func (r *replica) startRaft() {
 	r.group.Start()
-	r.mark.additionIndex = r.getAppliedIndex()
+	r.additionIndex = r.getAppliedIndex()
 	r.scheduleElection()
 }
 
-// getAppliedState returns nil for an empty replica.
-func (r *replica) getAppliedState() *logpb.PartitionState {
+// GetAppliedState returns nil for an empty replica.
+func (r *replica) GetAppliedState() *logpb.PartitionState {
 	if r.state == nil {
 		return nil
 	}
 	return r.state.State
 }
 
-func (r *replica) getAppliedIndex() uint64 { return r.getAppliedState().GetAppliedIndex() }
+func (r *replica) getAppliedIndex() uint64 { return r.GetAppliedState().GetAppliedIndex() }
 
 func (r *replica) isVoter() bool { return r.state != nil && r.descriptor.HasVoter(r.worker.nodeID) }
 
@@ -165,10 +164,7 @@ func (r *replica) hasHealthyLeader() bool {
 
 // getNewestDescriptor returns the newest committed descriptor that the node knows.
 func (r *replica) getNewestDescriptor() *api.Descriptor {
-	if known := r.worker.directory.GetRoute(r.id).GetPartition(); known.GetGeneration() > r.descriptor.Generation {
-		return known
-	}
-	return r.descriptor
+	return r.worker.directory.GetNewestDescriptor(r.descriptor)
 }
 
 // getRoute names a leader only if this node believes that it can serve.
@@ -183,46 +179,7 @@ func (r *replica) getRoute() *api.Route {
 
 // canReachQuorum reports whether a majority of the voters is reachable and may take part.
 func (r *replica) canReachQuorum() bool {
-	return r.worker.view.CanReachMajority(r.descriptor) && r.listLostVoters() == nil
-}
-
-func (r *replica) getStatus() *api.ReplicaStatus {
-	status := &api.ReplicaStatus{Route: r.getRoute(), AppliedIndex: r.getAppliedIndex(), CommitCount: r.commitCount}
-	status.CommitsPerSecond = new(r.commitRate.GetRate(float64(r.commitCount), r.worker.loop.Now()))
-	isUnreachable := func(nodeID uint64) bool { return !r.worker.view[nodeID].IsReachable }
-	status.MarkedVoters, status.LaggingVoters, status.AwaitsSplit = r.listLostVoters(), r.lagging.ListIDs(), r.findBlockingAncestor() != nil
-	hasSplitOffRows := r.hasSplitOffRows(status.Route.Partition)
-	if hasSplitOffRows || status.Route.LeaderId == 0 || status.MarkedVoters != nil || !r.isVoter() || slices.ContainsFunc(status.Route.Partition.ListReplicas(), isUnreachable) {
-		status.Log, status.Detail = r.describeLog(), r.describeMissingQuorum()
-		// A diverged replica may lack commits of any time.
-		if r.state != nil && !r.hasDiverged() {
-			status.Clock, status.HistoryNonces = r.state.State.Clock, r.state.State.DescribeResumedHistory(nil).Nonces
-		}
-	}
-	switch {
-	case status.MarkedVoters != nil:
-		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeLoss()
-	case r.hasJustBegunComparison():
-		status.State = api.ReplicaState_REPLICA_STATE_FOLLOWER
-	case !r.group.IsStarted():
-		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, r.describeRecovery()
-	case r.state == nil || r.isMarked() || r.isBelowFloor(r.log.GetLastPosition()) || r.isCatchingUp() || r.isReceivingLate():
-		status.State, status.Detail = api.ReplicaState_REPLICA_STATE_RECOVERING, cmp.Or(status.Detail, r.describeBlockingAncestor(), r.describeCatchUp())
-	case r.leader != nil && r.leader.isServing() && status.Route.LeaderId != 0:
-		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
-		status.Detail = cmp.Or(status.Detail, r.describeBlockedGrowth())
-		status.FollowerLags = r.leader.listFollowerLags()
-		status.Takeover = &api.Takeover{AgeUs: (r.worker.loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover, Kind: r.leader.takeoverKind}
-		status.CommitBlocker, status.WriteRefusal = r.leader.describeCommitBlocker(), r.leader.describeWriteRefusal()
-	case r.leader != nil && r.leader.switcher.IsActive():
-		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
-	case r.group.GetRole() != consensus.RoleFollower:
-		status.State = api.ReplicaState_REPLICA_STATE_CANDIDATE
-	}
-	if hasSplitOffRows {
-		r.reportSplitOffRows(status)
-	}
-	return status
+	return r.worker.view.CanReachMajority(r.descriptor) && r.rejoin.ListLostVoters() == nil
 }
 
 // markDirty schedules processReady for the end of the turn.
@@ -238,26 +195,14 @@ func (r *replica) send(nodeID uint64, class env.Class, message *peerpb.PeerMessa
 	r.worker.sendToPeer(nodeID, class, message)
 }
 
-// writeRecord logs the hard state and entries.
-func (r *replica) writeRecord(entries []*raftlog.Entry) {
-	r.mark.saveTickCount = 0
-	r.log.WriteRecord(entries)
-}
-
-// writeReset makes replay ignore all entries that were logged so far.
-func (r *replica) writeReset() {
-	r.mark.saveTickCount = 0
-	r.log.WriteReset()
-}
-
 // tick runs retries and timeouts, and reports whether more are pending.
 func (r *replica) tick() (isBusy bool) {
 	r.commitRate.Observe(float64(r.commitCount), r.worker.loop.Now())
 	isBusy = r.expireParked()
 	isBusy = r.lagging.Tick(tickInterval, r.leader != nil) || isBusy
-	isBusy = r.tickProgress() || isBusy
+	isBusy = r.log.TickScheduledRecord(!r.incoming.IsInstalling()) || isBusy
 	if !r.group.IsStarted() {
-		return r.tickRecovery() || isBusy
+		return r.rejoin.Tick() || isBusy
 	}
 	isBusy = r.incoming.Tick(r.worker.view) || isBusy
 	isBusy = r.outgoing.Tick(r.worker.view, r.resumeReplication) || isBusy
@@ -274,7 +219,7 @@ func (r *replica) handleViewChange(previous liveness.View) {
 	}
 	switch {
 	case !r.group.IsStarted():
-		r.sendRecoveryProbes()
+		r.rejoin.SendProbes()
 		return
 	case r.leader != nil:
 		r.leader.handleViewChange(previous)
@@ -316,7 +261,7 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 		r.checkConflictingSplit(successor)
 		return
 	}
-	if r.checkUnsafeRecovery(successor); r.isRemoved || r.hasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(w.nodeID) {
+	if r.checkUnsafeRecovery(successor); r.isRemoved || r.rejoin.HasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(w.nodeID) {
 		return
 	}
 	w.directory.AddPartition(successor)
@@ -330,7 +275,7 @@ func (r *replica) removeIfExcluded(successor *api.Descriptor) {
 // deleteReplica deletes the state, and leaves successor as the tombstone.
 func (r *replica) deleteReplica(successor *api.Descriptor) {
 	w := r.worker
-	r.saveIntactRange(successor)
+	r.rejoin.SaveIntactRange(successor)
 	r.close()
 	w.store.Remove(r.state, successor)
 	if r.state != nil {
@@ -346,7 +291,7 @@ func (r *replica) close() {
 	w := r.worker
 	r.isRemoved = true
 	r.group.Close()
-	w.replicaStore.intactRanges.setReplica(r.id, false)
+	r.rejoin.Close()
 	w.directory.SetLeader(r.id, 0, r.log.Term)
 	r.closeLeader()
 	r.incoming.CancelTransfer()

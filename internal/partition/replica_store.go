@@ -20,6 +20,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
+	"github.com/handoffdb/handoffdb/internal/partition/rejoin"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
@@ -51,7 +52,7 @@ type ReplicaStore struct {
 	snapshotSlots       *raftsnapshot.Slots
 	logStore            *logstore.Store
 	claims              *claimTable
-	intactRanges        intactRanges
+	intactRanges        *rejoin.IntactRanges
 	recoveryLock        recoveryLock
 	unsafeRecoveryCheck atomic.Pointer[unsafeRecoveryCheck]
 	laggingVoters       membership.LaggingRegistry
@@ -72,10 +73,10 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 	if s.logStore = logStore; err != nil {
 		return nil, err
 	}
+	s.intactRanges = rejoin.LoadIntactRanges(s.Engine, s.claims.findAncestor)
 	for _, w := range s.workers {
-		w.logs = newLogStore(w)
+		w.logs, w.rejoin = newLogStore(w), newRejoinService(w)
 	}
-	s.intactRanges.unmarkedIDs, s.intactRanges.ancestors = make(map[uint64]bool), storage.LoadIntactRanges(s.Engine)
 	logs, isLogged := make(map[uint64]*raftlog.Log), make(map[uint64]bool)
 	getLog := func(partitionID uint64) *raftlog.Log {
 		if logs[partitionID] == nil {
@@ -159,7 +160,7 @@ func (s *ReplicaStore) HandlePeerMessage(fromNodeID uint64, message *peerpb.Peer
 		case *peerpb.PeerMessage_UnsafeRecoveryReply:
 			w.handleUnsafeRecoveryReply(fromNodeID, body.UnsafeRecoveryReply)
 		case *peerpb.PeerMessage_RecoveryRelay:
-			w.forwardRecoveryRelay(message)
+			w.rejoin.ForwardRelay(message)
 		default:
 			w.handlePeerMessage(fromNodeID, message)
 		}

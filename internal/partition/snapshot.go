@@ -74,8 +74,8 @@ func (r *replica) installSnapshot(task consensus.Task) {
 	// must not log it with them, or replay would apply entries that never committed.
 	r.log.Commit = r.getAppliedIndex()
 	w.store.Flush()
-	hasSkippedSplit := r.saveIntactRange(partition)
-	// Without its mark in the log, the new state would count as complete after a crash.
+	hasSkippedSplit := r.rejoin.SaveIntactRange(partition)
+	// Without HasLostData in the log, the new state would count as complete after a crash.
 	r.log.CallAfterSync(func() {
 		w.runtime.Go(func() {
 			if hasSkippedSplit {
@@ -94,10 +94,10 @@ func (r *replica) finishSnapshot(task consensus.Task) {
 	r.state = w.store.Load(r.id, w.loop.Now())
 	r.log.ResetToSnapshot(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
 	r.log.Commit = r.getAppliedIndex()
-	r.writeReset()
+	r.log.WriteReset()
 	r.log.CallAfterSync(func() { r.deliverResponses(task) })
 	// A snapshot may skip the addition of a replica, or an unsafe recovery.
-	r.mark.additionIndex = r.getAppliedIndex()
+	r.additionIndex = r.getAppliedIndex()
 	r.setDescriptor(r.state.State.Partition)
 	r.checkDirectory()
 }

@@ -84,7 +84,7 @@ func (n *testNode) start(t testing.TB) *ReplicaStore {
 	// No other voter answers.
 	for _, r := range replicaStore.workers[0].replicas.Members() {
 		if !r.group.IsStarted() {
-			n.loop.Post(r.finishRecovery)
+			n.loop.Post(r.startRaft)
 		}
 	}
 	n.runUntilIdle()

@@ -143,39 +143,36 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	r.incoming.CancelTransfer()
 	// After a crash, the child's records are usable only if replay reaches the
 	// split, so its commit index must precede them in the log.
-	r.writeRecord(nil)
+	r.log.WriteRecord(nil)
 	w.logs.SubmitRecords()
 	r.setDescriptor(r.state.State.Partition, child)
 	r.recentChildIDs = append(r.recentChildIDs, child.Id)
 	w.loop.After(api.IdleTimeout, func() { r.recentChildIDs = r.recentChildIDs[1:] })
 
 	// An earlier run of this node can have had the child only if the split is old.
-	isNew, wasLeader := index > r.recovery.lastIndex, r.leader != nil
-	isMarked, releaseMark := r.log.HasLostData && !isNew, func() {}
-	if isMarked {
-		releaseMark = r.retainMarkForChild()
+	isNew, wasLeader := r.rejoin.IsNewEntry(index), r.leader != nil
+	hasLostData, releaseParent := r.log.HasLostData && !isNew, func() {}
+	if hasLostData {
+		releaseParent = r.rejoin.RetainLostDataForChild(r.markDirty)
 	}
-	childWorker, abandonedIDs := w.replicaStore.getWorker(child.Id), r.recovery.abandonedIDs
+	childWorker, abandonedIDs := w.replicaStore.getWorker(child.Id), r.rejoin.ListAbandonedNodes()
 	handoff, adoptStandby := r.state.Handoff.TakeChildChunks(), r.adoptSplitStandby()
 	childWorker.loop.Post(func() {
 		empty := childWorker.replicasByID[child.Id]
 		hasRecovered := empty != nil && empty.group.IsStarted()
-		added := childWorker.addStoredReplica(child, isMarked || (hasRecovered || !isNew) && childWorker.hasMarkedEmptyLog(child.Id))
+		added := childWorker.addStoredReplica(child, hasLostData || (hasRecovered || !isNew) && childWorker.hasEmptyReplicaLostData(child.Id))
 		added.state.Handoff.InheritChunks(handoff)
 		adoptStandby(added)
 		if hasRecovered {
-			added.continueFrom(empty)
-			if isNew {
-				added.recovery.lastIndex = 0 // The child's own splits are new too.
-			}
-			added.log.CallAfterSync(releaseMark)
+			added.continueFrom(empty, isNew)
+			added.log.CallAfterSync(releaseParent)
 			added.checkDirectory()
 			return
 		}
 		if !isNew || added.mayBeSuperseded() {
-			added.writeReset()
-			added.log.CallAfterSync(releaseMark)
-			added.recovery.abandonedIDs = abandonedIDs
+			added.log.WriteReset()
+			added.log.CallAfterSync(releaseParent)
+			added.rejoin.AbandonNodes(abandonedIDs)
 			added.startRecovery()
 			return
 		}

@@ -35,7 +35,7 @@ type rangeCheck struct {
 // hasSplitOffRows reports whether the state has rows outside successor, a later descriptor of its
 // partition. Those of a diverged log do not count, since they may never have been in the other partitions.
 func (r *replica) hasSplitOffRows(successor *api.Descriptor) bool {
-	return r.state != nil && !successor.ContainsRange(r.descriptor) && !r.hasDivergedState() && r.worker.directory.IsActive(format.SplitOffRows)
+	return r.state != nil && !successor.ContainsRange(r.descriptor) && !r.rejoin.HasDivergedState() && r.worker.directory.IsActive(format.SplitOffRows)
 }
 
 // confirmSplitOffRanges reports whether the rows outside successor may be deleted. If not, it asks

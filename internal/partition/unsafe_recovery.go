@@ -3,7 +3,6 @@ package partition
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -45,16 +44,11 @@ func (s *ReplicaStore) HandleRecoveryRequest(request *api.Request, respond func(
 	}
 }
 
-// abandonVoters lasts for the current recoveries only, in which the nodes count as marked.
-// Their logs are no longer a floor for an unmarked replica, which has forgotten nothing.
 func (w *worker) abandonVoters(nodeIDs []uint64) {
 	for _, r := range slices.Clone(w.replicas.Members()) {
-		r.recovery.abandonedIDs = nodeIDs
-		if !r.log.HasLostData {
-			maps.DeleteFunc(r.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return slices.Contains(nodeIDs, id) })
-		}
+		r.rejoin.AbandonNodes(nodeIDs)
 		if !r.group.IsStarted() {
-			r.sendRecoveryProbes()
+			r.rejoin.SendProbes()
 		} else {
 			r.scheduleElection()
 		}
@@ -139,7 +133,7 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 	// A lost child had at least its parent's generation, and a divergence may be that of a resumed ancestor.
 	previousCount := request.Partition.GetUnsafeRecoveryCount()
 	if request.HasAncestorSource() {
-		r.saveIntactRange(r.getNewestDescriptor())
+		r.rejoin.SaveIntactRange(r.getNewestDescriptor())
 		r.close()
 	} else if r != nil {
 		r.close()
@@ -211,7 +205,7 @@ func (s *ReplicaStore) startResumed(partitions []*api.Descriptor, done func()) {
 		for _, partition := range partitions {
 			if s.getWorker(partition.Id) == w {
 				r := w.addStoredReplica(partition, false)
-				r.writeReset()
+				r.log.WriteReset()
 				r.startRaft()
 			}
 		}

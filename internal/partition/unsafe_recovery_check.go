@@ -103,7 +103,7 @@ func (w *worker) handleUnsafeRecoveryQuery(fromNodeID uint64, query *peerpb.Unsa
 	case r == nil && w.replicaStore.claims.hasReplica(id), r != nil && (r.isRemoved || r.incoming.IsInstalling()):
 		reply.Refusal = fmt.Sprintf("its replica of partition %d is changing: repeat the command", id)
 	case r != nil:
-		reply.Log = r.describeLog()
+		reply.Log = r.rejoin.DescribeLog()
 	}
 	w.sendToPeer(fromNodeID, env.ClassData, &peerpb.PeerMessage{PartitionId: query.CallerPartitionId, Body: &peerpb.PeerMessage_UnsafeRecoveryReply{UnsafeRecoveryReply: reply}})
 }
@@ -158,7 +158,7 @@ func (w *worker) checkPremise(request *api.ResumePartition, logs map[uint64]*api
 	last, hasLeader := &api.LogPosition{}, false
 	if r := w.replicasByID[request.Partition.Id]; r != nil {
 		last, hasLeader = r.log.GetLastPosition(), r.hasHealthyLeader()
-		logs[w.nodeID] = r.describeLog()
+		logs[w.nodeID] = r.rejoin.DescribeLog()
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(logs)) {
 		log := logs[nodeID]

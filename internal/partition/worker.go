@@ -20,6 +20,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/proposal"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
+	"github.com/handoffdb/handoffdb/internal/partition/rejoin"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -59,10 +60,8 @@ type worker struct {
 
 	replicasByID map[uint64]*replica
 	replicas     indexset.Set[*replica]
-	// emptyLogs holds the hard states of an earlier run's empty replicas, by partition ID,
-	// until those exist again.
-	emptyLogs map[uint64]*raftlog.Log
-	removals  pendingRemovals
+	rejoin       *rejoin.Service
+	removals     pendingRemovals
 	// dirty holds the replicas that may have Raft output, and active those to tick.
 	dirty, active []*replica
 	hasTickTimer  bool
@@ -83,9 +82,9 @@ type worker struct {
 	prober         storage.Prober
 	prefetches     *jobqueue.Queue
 
-	// The pacers space the repetitions of polls of followers and of recovery probes.
-	pollPacer, recoveryPacer pacing.Pacer
-	elections                consensus.Scheduler
+	// pollPacer spaces the repeated polls of followers.
+	pollPacer pacing.Pacer
+	elections consensus.Scheduler
 	// peerMessageCount is the number of queued peer messages.
 	peerMessageCount atomic.Int64
 
@@ -105,7 +104,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 			InputLag: replicaStore.InputLag,
 		},
 		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),
-		replicasByID: make(map[uint64]*replica), emptyLogs: make(map[uint64]*raftlog.Log), senderIndex: make(map[env.Sender]struct{}),
+		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
 		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
 		sendWindows: replication.NewWindows(replicaStore.Settings.BulkBytes/2, replicaStore.Settings.PeerWindowBytes/replicaStore.LoopCount),
 	}

@@ -322,3 +322,11 @@ func (d *Directory) ListChanges(version uint64, limit int) *peerpb.DirectoryUpda
 	})
 	return update
 }
+
+// GetNewestDescriptor returns the directory's descriptor of partition if that is newer, and otherwise partition.
+func (d *Directory) GetNewestDescriptor(partition *api.Descriptor) *api.Descriptor {
+	if known := d.GetRoute(partition.Id).GetPartition(); known.GetGeneration() > partition.Generation {
+		return known
+	}
+	return partition
+}

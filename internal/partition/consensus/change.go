@@ -60,6 +60,16 @@ func (c *Change) GetRemovedID() uint64 {
 // ApplyChange makes the voters of change count. It must be called when its entry is applied.
 func (g *Group) ApplyChange(change *Change) { g.node.ApplyConfChange(change.raft) }
 
+// ListPendingDescriptors returns those of the unapplied changes, in log order.
+func (g *Group) ListPendingDescriptors() (pending []*api.Descriptor) {
+	for _, entry := range g.log.ListAfter(g.getAppliedIndex()) {
+		if raftlog.IsConfiguration(entry) {
+			pending = append(pending, DecodeChange(entry).Partition)
+		}
+	}
+	return pending
+}
+
 // FindCommittedChange returns the index of the entry that gave the committed descriptor its
 // members, if that is above the commit index, or 0.
 //

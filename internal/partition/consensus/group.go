@@ -45,8 +45,8 @@ func NewGroup(nodeID, partitionID uint64, log *raftlog.Log, getAppliedState func
 	return Group{nodeID: nodeID, partitionID: partitionID, log: log, getAppliedState: getAppliedState}
 }
 
-// Start lets the replica take part in its partition. Before it, only IsStarted, GetRole,
-// GetLeaderID and Close may be called. After it, the Group must not be copied.
+// Start lets the replica take part in its partition. Before it, the Group accepts no input and
+// has no output. After it, the Group must not be copied.
 func (g *Group) Start() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: g.nodeID, Storage: raftStorage{g}, Applied: g.getAppliedIndex(), Logger: raftLogger{g.partitionID},

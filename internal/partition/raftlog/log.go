@@ -39,6 +39,8 @@ type Log struct {
 	retained *retainedLog
 	// syncCount is the writer's syncedCount at which the last record is durable.
 	syncCount uint64
+	// recordTickCount is the number of ticks until a scheduled record, or 0 without one.
+	recordTickCount int
 }
 
 // WasEmpty reports whether a replica without state wrote the last replayed record.

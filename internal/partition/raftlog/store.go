@@ -51,7 +51,7 @@ func NewStore(config Config) *Store {
 func (s *Store) OpenLog(partitionID uint64, log *Log, consumer Consumer) {
 	retained := &retainedLog{partitionID: partitionID, consumer: consumer, store: s.config.Pages, log: log}
 	retained.reader = pageReader{retained: retained, loop: s.config.Loop, runtime: s.config.Runtime, handleRead: consumer.HandleRead}
-	log.store, log.retained, log.syncCount, log.ReplicatedIndex = s, retained, 0, 0
+	log.store, log.retained, log.syncCount, log.recordTickCount, log.ReplicatedIndex = s, retained, 0, 0, 0
 	s.logs.Add(retained)
 }
 
@@ -72,7 +72,23 @@ func (l *Log) WriteReset() { l.queueRecord(nil, true) }
 func (l *Log) queueRecord(entries []*Entry, resetsLog bool) {
 	record := l.makeRecord(l.retained.partitionID, entries)
 	record.ReplicatedIndex, record.ResetLog = l.ReplicatedIndex, resetsLog
-	l.syncCount = l.store.writer.writeRecord(record)
+	l.syncCount, l.recordTickCount = l.store.writer.writeRecord(record), 0
+}
+
+// ScheduleRecord makes TickScheduledRecord write the hard state, unless another record carries it first.
+func (l *Log) ScheduleRecord(tickCount int) { l.recordTickCount = tickCount }
+
+// HasScheduledRecord reports whether no record has followed ScheduleRecord.
+func (l *Log) HasScheduledRecord() bool { return l.recordTickCount > 0 }
+
+// TickScheduledRecord writes a record that is due, if canWrite, and reports whether one is still scheduled.
+func (l *Log) TickScheduledRecord(canWrite bool) (isBusy bool) {
+	if l.recordTickCount > 1 {
+		l.recordTickCount--
+	} else if l.recordTickCount == 1 && canWrite {
+		l.WriteRecord(nil)
+	}
+	return l.HasScheduledRecord()
 }
 
 // CallAfterSync runs callback once the log's records are durable, which may be at once.

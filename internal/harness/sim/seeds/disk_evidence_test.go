@@ -135,7 +135,7 @@ func TestDroppedTailSeeds(t *testing.T) {
 }
 
 var plantedCopyBugs = []plantedBug{
-	{"a copy without a mark", "partition/disk_evidence.go", []replacement{{"case evidence.IsCopy &&", "case false &&"}}},
+	{"a copy without a mark", "partition/rejoin/lost_data.go", []replacement{{"case evidence.IsCopy &&", "case false &&"}}},
 	{"clearing the evidence before the marks are durable", "partition/disk_evidence.go", []replacement{{
 		"	if evidence.IsCopy {",
 		"	if s.ClearDiskEvidence(); evidence.IsCopy {",
@@ -143,5 +143,5 @@ var plantedCopyBugs = []plantedBug{
 }
 
 var plantedTailBugs = []plantedBug{
-	{"dropping a tail without telling the voters", "partition/disk_evidence.go", []replacement{{"|| evidence.HasDroppedTail", "|| false"}}},
+	{"dropping a tail without telling the voters", "partition/rejoin/lost_data.go", []replacement{{"|| evidence.HasDroppedTail", "|| false"}}},
 }

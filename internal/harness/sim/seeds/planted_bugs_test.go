@@ -93,14 +93,14 @@ var plantedBugs = []plantedBug{
 		"if !areDecided { m.logOutcome(c, newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, c.GetAwaitedLock().Key))",
 	}}},
 	{"voting from an old disk", "partition/election.go", []replacement{{
-		"if r.isBelowFloor(position) {",
+		"if r.rejoin.IsBelowFloor(position) {",
 		"if false {",
 	}}},
 }
 
 // plantedMarkBugs need more lost disks than TestSeeds draws.
 var plantedMarkBugs = []plantedBug{
-	{"an empty replica without a mark", "partition/intact_ranges.go", []replacement{{
+	{"an empty replica without a mark", "partition/rejoin/intact_ranges.go", []replacement{{
 		"	if partition == nil || partition.Id == api.MetadataPartitionID {\n		return false",
 		"	if true {\n		return true",
 	}}},

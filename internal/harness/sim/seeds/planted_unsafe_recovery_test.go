@@ -33,11 +33,11 @@ var plantedSplitOffRowsBugs = []plantedBug{
 
 var plantedPromotionBugs = []plantedBug{
 	{"a recovery's source that promotes a superseded log", "partition/replica.go", []replacement{{
-		"r.mark.additionIndex = r.getAppliedIndex()",
-		"r.mark.additionIndex = 0",
+		"r.additionIndex = r.getAppliedIndex()",
+		"r.additionIndex = 0",
 	}}},
 	{"a snapshot's receiver that promotes a superseded log", "partition/snapshot.go", []replacement{{
-		"r.mark.additionIndex = r.getAppliedIndex()",
+		"r.additionIndex = r.getAppliedIndex()",
 		"",
 	}}},
 }

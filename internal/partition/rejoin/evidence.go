@@ -1,4 +1,4 @@
-package partition
+package rejoin
 
 import (
 	"slices"
@@ -17,26 +17,26 @@ const (
 )
 
 // awaitEvidence requires the replies of all voters. It reports whether the recovery must still
-// wait, and which learners have not answered. Three unmarked voters without learners do not wait.
-func (r *replica) awaitEvidence() (learnerIDs []uint64, isWaiting bool) {
-	newest, logs, hasMark := r.recovery.newest, r.listKnownLogs(), false
+// wait, and which learners have not answered. Three intact voters without learners do not wait.
+func (m *Machine) awaitEvidence() (learnerIDs []uint64, isWaiting bool) {
+	newest, logs, hasLostData := m.recovery.newest, m.listKnownLogs(), false
 	for _, id := range newest.Voters {
 		if !logs[id].GetIsRecovering() {
 			return nil, false
 		}
-		hasMark = hasMark || logs[id].GetMarked()
+		hasLostData = hasLostData || logs[id].GetMarked()
 	}
 	// A sole voter has witnesses instead.
-	if len(newest.Voters) == 1 || !hasMark && len(newest.Learners) == 0 {
+	if len(newest.Voters) == 1 || !hasLostData && len(newest.Learners) == 0 {
 		return nil, false
 	}
-	if r.recovery.evidenceStartTime == 0 {
-		r.recovery.evidenceStartTime = r.worker.loop.Now()
+	if m.recovery.evidenceStartTime == 0 {
+		m.recovery.evidenceStartTime = m.service.Loop.Now()
 	}
 	learnerIDs = slices.DeleteFunc(slices.Clone(newest.Learners), func(id uint64) bool { return logs[id] != nil })
 	timeout := gossipTimeout
-	if slices.ContainsFunc(learnerIDs, func(id uint64) bool { return r.worker.view[id].IsHealthy() }) {
+	if slices.ContainsFunc(learnerIDs, func(id uint64) bool { return m.service.GetView()[id].IsHealthy() }) {
 		timeout = learnerTimeout
 	}
-	return learnerIDs, r.worker.loop.Now()-r.recovery.evidenceStartTime < timeout
+	return learnerIDs, m.service.Loop.Now()-m.recovery.evidenceStartTime < timeout
 }

@@ -1,0 +1,51 @@
+package rejoin
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+)
+
+// IsBelowFloor reports whether a log that ends at position could lack an entry
+// that this replica acknowledged before its restart.
+func (m *Machine) IsBelowFloor(position *api.LogPosition) bool {
+	for _, reply := range m.recovery.replies {
+		if position.IsOlderThan(reply.Last) {
+			return true
+		}
+	}
+	return false
+}
+
+// lowerFloor follows a voter that has restarted since it answered. It may no longer have
+// that log, and no one could then reach the floor. If both replicas have lost data, the
+// floor stays, since it is the only trace of what they had.
+func (m *Machine) lowerFloor(nodeID uint64, probe *peerpb.RecoveryProbe) (isLowered bool) {
+	reply := m.recovery.replies[nodeID]
+	if reply == nil || reply.SenderNonce == probe.Nonce || !probe.Last.IsOlderThan(reply.Last) {
+		return false
+	}
+	hasLostData := probe.Marked || probe.Last.GetIndex() < max(reply.CommitIndex, 1) ||
+		raftlog.LacksProgress(probe.Last.GetIndex(), probe.LoggedRecoveryCount, m.log.Progress.FindEntry(nodeID))
+	mayLackFloor := m.log.HasLostData && !reply.GetMarked() || m.log.HasDroppedTail
+	if !hasLostData || !mayLackFloor {
+		reply.Last = probe.Last
+		return true
+	}
+	return false
+}
+
+// AbandonNodes makes the current recovery count nodeIDs as having lost their data. Their logs are
+// no longer a floor for a replica that has forgotten nothing.
+func (m *Machine) AbandonNodes(nodeIDs []uint64) {
+	m.recovery.abandonedIDs = nodeIDs
+	if !m.log.HasLostData {
+		maps.DeleteFunc(m.recovery.replies, func(id uint64, _ *api.RecoveryReply) bool { return slices.Contains(nodeIDs, id) })
+	}
+}
+
+// ListAbandonedNodes returns the last argument of AbandonNodes.
+func (m *Machine) ListAbandonedNodes() []uint64 { return m.recovery.abandonedIDs }
