@@ -8,7 +8,7 @@ After `partition recover --accept-loss`, a missing record proves an abort only f
 
 A partition's loss count is 0 until a recovery has lost data, and from then on its number of unsafe recoveries. It needs no new descriptor field. A later lossless recovery raises it too, which can only turn an answer into `expired`.
 
-A client fixes each participant's count before the first commit request. Commits, tokens, prepare records and the queries between participants carry the counts. `internal/txn/loss_counts.go` lists and enforces the four invariants. A client's status query has only an ID, whose tag already depends on the home's count.
+A client fixes each participant's count before the first commit request. Commits, tokens, prepare records and the queries between participants carry the counts. `internal/txn/records/loss_counts.go` lists and enforces the four invariants. A client's status query has only an ID, whose tag already depends on the home's count.
 
 | Case | Decision |
 |---|---|

@@ -20,7 +20,7 @@ Some waiting cannot be avoided. If one partition already excludes new commits wh
 
 ## Fix
 
-The leader of the range's last partition coordinates a *cut* before it answers its pin (`internal/txn/cut.go`). All partitions stop stamping, report their clocks, log the highest, and confirm that they have stamped nothing meanwhile. Safety rests on that confirmation and on the log, not on the hold's timeout.
+The leader of the range's last partition coordinates a *cut* before it answers its pin (`internal/txn/cut`). All partitions stop stamping, report their clocks, log the highest, and confirm that they have stamped nothing meanwhile. Safety rests on that confirmation and on the log, not on the hold's timeout.
 
 - The client is unchanged, and still takes the highest answer. The other partitions therefore must not answer above the cut. One that answers before its hold cannot. One that answers during it fails the attempt if it was higher. One that answers later returns the cut, which is stored in its pin.
 - A prepared transaction may be acknowledged with a timestamp from a partition outside the range. Waiting for its outcome could deadlock with the hold, so the coordinator reads that partition's clock.

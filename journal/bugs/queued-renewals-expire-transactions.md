@@ -17,6 +17,6 @@ long lag now ends later, and the prepared participant also waits for its own con
 
 **Cost.** The locks of a client that crashes during a lag stay until 5 s after its last request is read. A context is 8 bytes larger.
 
-**Tests.** `internal/txn/input_lag_test.go` and `internal/server/input_lag_test.go`.
+**Tests.** `internal/txn/client_monitor_test.go` and `internal/server/input_lag_test.go`.
 
 **Result.** Of 20,000 such commits, 5,739 aborted before the fix, and 483 and 0 with the lag that ended after a second. With the final rule, all of 60,000 committed, in 12 s.

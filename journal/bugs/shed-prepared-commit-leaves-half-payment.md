@@ -15,7 +15,7 @@ were prepared. The payee's partition logged that abort, after it had told the ho
 ## Fix
 
 Besides the fix of the first step, an aborted `Finish` or a `Release` only makes a prepared participant start a settling round
-(`internal/txn/reported_abort.go`). It aborts once it has read an abort from another partition's record. With three or more participants,
+(`internal/txn/resolver/reported_abort.go`). It aborts once it has read an abort from another partition's record. With three or more participants,
 each such round also asks one of the others in turn, so that an unavailable home does not keep the locks of an aborted transaction.
 
 | Option | Verdict |

@@ -60,7 +60,15 @@ var plantedBugs = []plantedBug{
 	}}},
 	{"dropping read locks from a handoff", "txn/exporter.go", []replacement{{
 		"Locks: exportLocks(c),",
-		"Locks: slices.DeleteFunc(exportLocks(c), func(l *logpb.Lock) bool { return lock.Mode(l.Mode) == lock.Shared }),",
+		`Locks: func() (kept []*logpb.Lock) {
+			const sharedMode = 1
+			for _, held := range exportLocks(c) {
+				if held.Mode != sharedMode {
+					kept = append(kept, held)
+				}
+			}
+			return kept
+		}(),`,
 	}}},
 	// The handoff stays in the state until the next one replaces it.
 	{"reusing a consumed handoff", "storage/apply.go", []replacement{{
