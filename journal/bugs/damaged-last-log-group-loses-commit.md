@@ -39,4 +39,4 @@ in three alternating runs, took 513, 789 and 770 µs without the trailer and 481
 
 `TestDamageInLastAcknowledgedGroupAfterKillIsCorruption` flips each byte of the group, and fails without the trailer. `TestPowerLoss` and
 `TestPowerLossOfAllNodes` show that a real power loss needs no operator.
-`TestKnownIssueDamageAfterMarkerWithPowerLossPassesAsTornWrite` shows the remaining case: the log opens without its last acknowledged record.
+[The last write of the log](../log-tail.md) narrows the remaining case.

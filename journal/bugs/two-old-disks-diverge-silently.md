@@ -43,6 +43,8 @@ a second longer beside a learner or a marked voter. A state grows by up to about
 
 ## What remains
 
+[File identity](../file-identity.md) has since limited both cases to rollbacks that keep the inodes.
+
 - Until a node with evidence returns, the copies serve. Their disks are those of two voters that restart during an outage, so no rule can tell.
 - If the third replica has applied nothing since the copies, no disk knows that a later entry committed. Its unapplied entries look like those of a deposed leader.
 
