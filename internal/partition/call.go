@@ -74,7 +74,7 @@ func (c *call) Respond(response *api.Response) {
 	}
 	if c.client != nil {
 		c.addIDHints(response)
-		c.worker.send(c.client, response)
+		c.worker.outbox.sendMessage(c.client, response)
 	} else if response.Error == nil {
 		message := &peerpb.PeerMessage{PartitionId: c.callerPartitionID, Body: &peerpb.PeerMessage_Response{Response: response}}
 		c.worker.sendToPeer(c.callerNodeID, env.ClassData, message)
@@ -84,6 +84,23 @@ func (c *call) Respond(response *api.Response) {
 // isCountedInWindow reports whether the queued requests of class take room in the admission.Window.
 func isCountedInWindow(class eventloop.Class) bool {
 	return class == eventloop.ClassStarted || class == eventloop.ClassNew
+}
+
+// prefetchRequest reports whether received has to wait for the disk, after which it is queued again.
+func (w *worker) prefetchRequest(received *call, class eventloop.Class) (isDeferred bool) {
+	r := w.replicasByID[received.request.PartitionId]
+	// A refusal must stay cheaper than a read.
+	if r == nil || r.state == nil || r.isPaused() || w.permits.IsOverloaded(received.request) {
+		return false
+	}
+	job := w.prefetcher.ProbeRequest(r.state, received.request)
+	if job == nil {
+		return false
+	}
+	w.prefetcher.AddJob(class, job, func() {
+		w.loop.Schedule(class, func() { w.dequeueCall(received, class) })
+	})
+	return true
 }
 
 // dequeueCall handles a client's call that was scheduled in class.

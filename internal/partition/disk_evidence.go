@@ -3,7 +3,6 @@ package partition
 import (
 	"slices"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 )
 
@@ -38,12 +37,11 @@ func (s *ReplicaStore) applyDiskEvidence() {
 // does not. A crash leaves a child in that state, and its parent precedes it.
 func (s *ReplicaStore) markUnloggedChildren(isLogged map[uint64]bool) {
 	var previous *replica
-	s.claims.byStart.Ascend(func(partition *api.Descriptor) bool {
+	for _, partition := range s.claims.ListClaims() {
 		r := s.getWorker(partition.Id).replicasByID[partition.Id]
 		if !isLogged[r.id] && previous != nil && previous.log.HasLostData && slices.Equal(previous.descriptor.End, partition.Start) {
 			r.rejoin.RecordLostData()
 		}
 		previous = r
-		return true
-	})
+	}
 }

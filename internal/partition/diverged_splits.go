@@ -15,11 +15,11 @@ import (
 // notifyOverlappingReplicas shows partition to the local replicas that it may replace, or that have its start.
 func (s *ReplicaStore) notifyOverlappingReplicas(partition *api.Descriptor) {
 	ids := slices.Clone(partition.ReplacedIds)
-	if claim := s.claims.findAncestor(partition); claim != nil && bytes.Equal(claim.Start, partition.Start) {
+	if claim := s.claims.FindAncestor(partition); claim != nil && bytes.Equal(claim.Start, partition.Start) {
 		ids = append(ids, claim.Id)
 	}
 	for _, id := range ids {
-		if s.claims.hasReplica(id) {
+		if s.claims.HasReplica(id) {
 			s.HandlePeerMessage(s.NodeID, &peerpb.PeerMessage{PartitionId: id, Body: &peerpb.PeerMessage_Partition{Partition: partition}})
 		}
 	}

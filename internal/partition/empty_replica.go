@@ -35,7 +35,7 @@ func (w *worker) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.
 	default:
 		return
 	}
-	if partition.HasReplica(w.nodeID) && w.ensureDurableRemoval(partition.Id) && w.replicaStore.claims.addEmptyReplica(partition) {
+	if partition.HasReplica(w.nodeID) && w.ensureDurableRemoval(partition.Id) && w.replicaStore.claims.AddEmptyReplica(partition) {
 		w.addReplica(partition, nil, &raftlog.Log{HasLostData: w.rejoin.MayHaveLostData(partition)}).startRecovery()
 	}
 }
@@ -56,7 +56,7 @@ func (s *ReplicaStore) isExpectedToVote(partition *api.Descriptor) bool {
 // have been removed, have lost its leader or be missing.
 func (s *ReplicaStore) ObserveDescriptor(partition *api.Descriptor) {
 	s.notifyOverlappingReplicas(partition)
-	if s.claims.hasReplica(partition.Id) || s.isExpectedToVote(partition) {
+	if s.claims.HasReplica(partition.Id) || s.isExpectedToVote(partition) {
 		s.HandlePeerMessage(s.NodeID, &peerpb.PeerMessage{PartitionId: partition.Id, Body: &peerpb.PeerMessage_Partition{Partition: partition}})
 	}
 }
@@ -64,7 +64,7 @@ func (s *ReplicaStore) ObserveDescriptor(partition *api.Descriptor) {
 // observeDirectory creates the missing voters after a start.
 func (s *ReplicaStore) observeDirectory() {
 	for _, partition := range s.Directory.ListChanges(0, math.MaxInt).Partitions {
-		if !s.claims.hasReplica(partition.Id) {
+		if !s.claims.HasReplica(partition.Id) {
 			s.ObserveDescriptor(partition)
 		}
 	}
@@ -96,7 +96,7 @@ func (r *replica) findBlockingAncestor() *api.Descriptor {
 	if r.state != nil {
 		return nil
 	}
-	return r.worker.replicaStore.claims.findAncestor(r.descriptor)
+	return r.worker.replicaStore.claims.FindAncestor(r.descriptor)
 }
 
 // describeBlockingAncestor returns why an empty replica cannot get its state, or "".

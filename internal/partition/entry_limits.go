@@ -18,7 +18,7 @@ func (r *replica) deferOutput(meter storage.Meter) bool {
 			r.markDirty()
 		})
 	}
-	return r.isOutputDeferred || r.prefetchCount > 0
+	return r.isOutputDeferred || r.entryLoads.IsLoading()
 }
 
 // eraseUnsendableEntries repairs the log of a leader of format version 1 that has proposed

@@ -125,7 +125,7 @@ func (r *replica) setDescriptor(partition *api.Descriptor, children ...*api.Desc
 		r.additionIndex = r.getAppliedIndex()
 	}
 	r.descriptor = partition
-	r.worker.replicaStore.updateClaims(append(children, partition)...)
+	r.worker.replicaStore.claims.UpdateClaims(append(children, partition)...)
 	r.rejoin.PruneProgress()
 	r.removeIfExcluded(partition)
 	r.scheduleElection()

@@ -53,7 +53,7 @@ func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMess
 		}
 		r.log.ReplicatedIndex = envelope.ProgressIndex
 		r.rejoin.MergeProgress(envelope.Progress)
-		r.updateReceiveLag()
+		r.receiveLag.updateTarget(r.log.GetLastIndex(), r.getLeaderAppliedIndex(), r.worker.loop.Now())
 		if message.GetTerm() >= r.log.Term {
 			r.setLaggingVoters(envelope.LaggingVoters)
 		}
@@ -121,7 +121,9 @@ func (r *replica) handleOutput(output consensus.Output) {
 			}
 		}
 	}
-	r.prefetchEntries(output.NewEntries)
+	if r.state != nil && !r.isPaused() {
+		r.worker.prefetcher.LoadEntries(r.state, output.NewEntries, r.leader != nil, &r.entryLoads)
+	}
 	for round := range output.ListConfirmedRounds() {
 		if r.leader != nil {
 			r.leader.confirmations.CompleteRound(round)

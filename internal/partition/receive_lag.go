@@ -12,23 +12,24 @@ type receiveLag struct {
 	wasLate bool
 }
 
+// updateTarget sets the next target once the log, which ends at lastIndex, has reached the previous one.
+func (l *receiveLag) updateTarget(lastIndex, leaderIndex uint64, now time.Duration) {
+	if lastIndex >= leaderIndex {
+		*l = receiveLag{}
+	} else if lastIndex >= l.targetIndex {
+		*l = receiveLag{targetIndex: leaderIndex, targetTime: now, wasLate: l.targetIndex != 0 && now-l.targetTime > lagGracePeriod}
+	}
+}
+
+// isLate reports whether the log trails the leader's by more than lagGracePeriod.
+func (l *receiveLag) isLate(lastIndex, leaderIndex uint64, now time.Duration) bool {
+	return l.targetIndex != 0 && lastIndex < leaderIndex && (l.wasLate || now-l.targetTime > lagGracePeriod)
+}
+
 func (r *replica) getLeaderAppliedIndex() uint64 {
 	return r.log.Progress.FindEntry(r.group.GetLeaderID()).GetHeldIndex()
 }
 
-// updateReceiveLag sets the next target once the log has reached the previous one.
-func (r *replica) updateReceiveLag() {
-	lag, lastIndex, now := &r.receiveLag, r.log.GetLastIndex(), r.worker.loop.Now()
-	if leaderIndex := r.getLeaderAppliedIndex(); lastIndex >= leaderIndex {
-		*lag = receiveLag{}
-	} else if lastIndex >= lag.targetIndex {
-		*lag = receiveLag{targetIndex: leaderIndex, targetTime: now, wasLate: lag.targetIndex != 0 && now-lag.targetTime > lagGracePeriod}
-	}
-}
-
-// isReceivingLate reports whether the log trails the leader's by more than lagGracePeriod.
 func (r *replica) isReceivingLate() bool {
-	lag := r.receiveLag
-	return lag.targetIndex != 0 && r.hasHealthyLeader() && r.log.GetLastIndex() < r.getLeaderAppliedIndex() &&
-		(lag.wasLate || r.worker.loop.Now()-lag.targetTime > lagGracePeriod)
+	return r.receiveLag.isLate(r.log.GetLastIndex(), r.getLeaderAppliedIndex(), r.worker.loop.Now()) && r.hasHealthyLeader()
 }

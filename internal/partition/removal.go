@@ -1,9 +1,11 @@
 package partition
 
 import (
+	"bytes"
 	"maps"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
 // A removal is a write to the engine. Until that is durable, a crash brings the replica back,
@@ -76,4 +78,50 @@ func (r *replica) deleteIfCompared(peerID uint64, reply *api.RecoveryReply) {
 		r.confirmSplitOffRanges(newest) {
 		r.deleteReplica(newest)
 	}
+}
+
+func (r *replica) checkDirectory() {
+	if other := r.worker.directory.FindByStart(r.descriptor); other != nil && other.Id != r.id {
+		r.removeIfExcluded(other)
+	}
+	if route := r.worker.directory.GetRoute(r.id); route != nil {
+		r.removeIfExcluded(route.Partition)
+	}
+}
+
+// removeIfExcluded deletes the replica if a newer committed descriptor omits it. A diverged one
+// is kept as evidence. r may also be replaced.
+func (r *replica) removeIfExcluded(successor *api.Descriptor) {
+	w := r.worker
+	// finishSnapshot checks the directory again.
+	if r.isRemoved || r.incoming.IsInstalling() {
+		return
+	}
+	if successor.Id != r.id || !bytes.Equal(successor.Start, r.descriptor.Start) {
+		r.checkConflictingSplit(successor)
+		return
+	}
+	if r.checkUnsafeRecovery(successor); r.isRemoved || r.rejoin.HasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(w.nodeID) {
+		return
+	}
+	w.directory.AddPartition(successor)
+	if !r.needsComparison(successor) {
+		r.deleteReplica(successor)
+	} else if r.group.IsStarted() {
+		r.reopenReplica().startRecovery()
+	}
+}
+
+// deleteReplica deletes the state, and leaves successor as the tombstone.
+func (r *replica) deleteReplica(successor *api.Descriptor) {
+	w := r.worker
+	r.rejoin.SaveIntactRange(successor)
+	r.close()
+	w.store.Remove(r.state, successor)
+	if r.state != nil {
+		w.removals.addRemoval(r.id)
+		w.replicaStore.claims.ReleaseClaim(r.id)
+	}
+	w.replicaStore.claims.RemoveReplica(r.id)
+	w.metrics.Increment(metrics.ReplicasRemoved)
 }

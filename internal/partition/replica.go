@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -11,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
+	"github.com/handoffdb/handoffdb/internal/partition/prefetch"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/partition/rejoin"
@@ -66,8 +66,7 @@ type replica struct {
 	isDirty, isActive, isRemoved bool
 	// isOutputDeferred holds back Raft's output until the next turn.
 	isOutputDeferred bool
-	// prefetchCount is the number of running calls of prefetchEntries.
-	prefetchCount int
+	entryLoads       prefetch.EntryLoads
 }
 
 func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftlog.Log) *replica {
@@ -78,6 +77,7 @@ func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition
 	r.election = consensus.NewElection(&r.group, &w.elections)
 	w.logs.OpenLog(r.id, log, raftlog.Consumer{GetAppliedIndex: r.getAppliedIndex, IsLeader: func() bool { return r.leader != nil }, HandleRead: r.markDirty})
 	r.rejoin = w.rejoin.NewMachine(r.id, log, &r.group, r)
+	r.entryLoads.Wake = r.markDirty
 	w.replicasByID[r.id] = r
 	w.replicas.Add(r)
 	return r
@@ -112,7 +112,7 @@ func (w *worker) loadReplica(partitionID uint64, log *raftlog.Log, pages []logst
 	r.eraseUnsendableEntries()
 	log.RestorePages(pages)
 	r.log.ReleaseEntries()
-	w.replicaStore.updateClaims(r.descriptor)
+	w.replicaStore.claims.UpdateClaims(r.descriptor)
 	w.loop.Post(r.startRecovery)
 	return childIDs
 }
@@ -249,43 +249,6 @@ func (r *replica) updateCounted() {
 	}
 }
 
-// removeIfExcluded deletes the replica if a newer committed descriptor omits it. A diverged one
-// is kept as evidence. r may also be replaced.
-func (r *replica) removeIfExcluded(successor *api.Descriptor) {
-	w := r.worker
-	// finishSnapshot checks the directory again.
-	if r.isRemoved || r.incoming.IsInstalling() {
-		return
-	}
-	if successor.Id != r.id || !bytes.Equal(successor.Start, r.descriptor.Start) {
-		r.checkConflictingSplit(successor)
-		return
-	}
-	if r.checkUnsafeRecovery(successor); r.isRemoved || r.rejoin.HasDiverged() || successor.Generation < r.descriptor.Generation || successor.HasReplica(w.nodeID) {
-		return
-	}
-	w.directory.AddPartition(successor)
-	if !r.needsComparison(successor) {
-		r.deleteReplica(successor)
-	} else if r.group.IsStarted() {
-		r.reopenReplica().startRecovery()
-	}
-}
-
-// deleteReplica deletes the state, and leaves successor as the tombstone.
-func (r *replica) deleteReplica(successor *api.Descriptor) {
-	w := r.worker
-	r.rejoin.SaveIntactRange(successor)
-	r.close()
-	w.store.Remove(r.state, successor)
-	if r.state != nil {
-		w.removals.addRemoval(r.id)
-		w.replicaStore.claims.releaseClaim(r.id)
-	}
-	w.replicaStore.claims.removeReplica(r.id)
-	w.metrics.Increment(metrics.ReplicasRemoved)
-}
-
 // close ends the replica, and leaves its state and its claim.
 func (r *replica) close() {
 	w := r.worker
@@ -309,13 +272,4 @@ func (r *replica) close() {
 func (r *replica) reopenReplica() *replica {
 	r.close()
 	return r.worker.addReplica(r.descriptor, r.state, r.log)
-}
-
-func (r *replica) checkDirectory() {
-	if other := r.worker.directory.FindByStart(r.descriptor); other != nil && other.Id != r.id {
-		r.removeIfExcluded(other)
-	}
-	if route := r.worker.directory.GetRoute(r.id); route != nil {
-		r.removeIfExcluded(route.Partition)
-	}
 }

@@ -1,9 +1,3 @@
-// Package partition runs the replicas of one node: Raft, recovery after a
-// restart, elections, planned switches, membership changes and snapshots.
-//
-// The replicas are divided among workers, one for each event loop. They are
-// deterministic state machines whose clock, randomness, network and disk come
-// from an nodeenv.Environment. The methods of ReplicaStore are safe for concurrent use.
 package partition
 
 import (
@@ -17,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
+	"github.com/handoffdb/handoffdb/internal/partition/claims"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
@@ -51,7 +46,7 @@ type ReplicaStore struct {
 	isCheckpointing     atomic.Bool
 	snapshotSlots       *raftsnapshot.Slots
 	logStore            *logstore.Store
-	claims              *claimTable
+	claims              *claims.Table
 	intactRanges        *rejoin.IntactRanges
 	recoveryLock        recoveryLock
 	unsafeRecoveryCheck atomic.Pointer[unsafeRecoveryCheck]
@@ -60,7 +55,7 @@ type ReplicaStore struct {
 
 // NewReplicaStore loads the replicas from the engine and the log.
 func NewReplicaStore(config Config) (*ReplicaStore, error) {
-	s := &ReplicaStore{Config: config, claims: newClaimTable()}
+	s := &ReplicaStore{Config: config, claims: claims.NewTable(func(partition *api.Descriptor) { config.Directory.AddPartition(partition) })}
 	s.snapshotSlots = raftsnapshot.NewSlots(s.grantSnapshotSlot)
 	s.recoveryLock.version = uint64(config.Runtime.GetWallTime())
 	s.Settings.BufferBytes /= config.LoopCount
@@ -73,7 +68,7 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 	if s.logStore = logStore; err != nil {
 		return nil, err
 	}
-	s.intactRanges = rejoin.LoadIntactRanges(s.Engine, s.claims.findAncestor)
+	s.intactRanges = rejoin.LoadIntactRanges(s.Engine, s.claims)
 	for _, w := range s.workers {
 		w.logs, w.rejoin = newLogStore(w), newRejoinService(w)
 	}
@@ -184,6 +179,15 @@ func (s *ReplicaStore) SaveDraining(isDraining bool, done func()) {
 // GetLeaderCount returns the number of partitions that this node leads, or has
 // led without knowing of a successor yet.
 func (s *ReplicaStore) GetLeaderCount() int { return int(s.leaderCount.Load()) }
+
+// ListDescriptors returns the descriptors of the replicas in ID order, and a
+// number that changes whenever they do.
+func (s *ReplicaStore) ListDescriptors() (partitions []*api.Descriptor, version uint64) {
+	return s.claims.ListDescriptors()
+}
+
+// GetDescriptorVersion returns the version of ListDescriptors.
+func (s *ReplicaStore) GetDescriptorVersion() uint64 { return s.claims.GetDescriptorVersion() }
 
 // GetBacklog returns the number of callbacks queued on the workers.
 func (s *ReplicaStore) GetBacklog() (backlog int) {

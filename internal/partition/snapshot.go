@@ -28,7 +28,7 @@ func (r *replica) handleSnapshotOffer(fromNodeID uint64, offer *peerpb.SnapshotO
 // which a split may have narrowed.
 func (r *replica) ClaimSnapshotRange(offered *api.Descriptor) (replaced *api.Descriptor) {
 	if r.state == nil {
-		if !r.worker.replicaStore.claims.claimRange(offered) {
+		if !r.worker.replicaStore.claims.ClaimRange(offered) {
 			return nil
 		}
 		r.descriptor = offered
@@ -39,7 +39,7 @@ func (r *replica) ClaimSnapshotRange(offered *api.Descriptor) (replaced *api.Des
 // ReleaseSnapshotRange implements raftsnapshot.Target.
 func (r *replica) ReleaseSnapshotRange() {
 	if r.state == nil {
-		r.worker.replicaStore.claims.releaseClaim(r.id)
+		r.worker.replicaStore.claims.ReleaseClaim(r.id)
 	}
 }
 

@@ -125,7 +125,7 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 		if r != nil {
 			r.incoming.CancelTransfer()
 		}
-		if !w.replicaStore.claims.claimRange(request.Partition) {
+		if !w.replicaStore.claims.ClaimRange(request.Partition) {
 			return fmt.Errorf("node %d has another replica in its range", w.nodeID)
 		}
 	}
@@ -154,7 +154,7 @@ func (w *worker) resumePartition(request *api.ResumePartition, done func()) erro
 	w.runtime.Go(func() {
 		w.replicaStore.Engine.Flush()
 		if request.HasAncestorSource() {
-			w.replicaStore.claims.transferClaim(r.id, partitions)
+			w.replicaStore.claims.TransferClaim(r.id, partitions)
 		}
 		w.replicaStore.startResumed(partitions, done)
 	})
@@ -199,7 +199,7 @@ func (w *worker) newResumedDescriptor(partition *api.Descriptor, unsafeRecoveryC
 // startResumed starts the replicas of partitions, whose states are durable, and calls
 // done once their records are too.
 func (s *ReplicaStore) startResumed(partitions []*api.Descriptor, done func()) {
-	s.updateClaims(partitions...)
+	s.claims.UpdateClaims(partitions...)
 	s.notifyOverlappingReplicas(partitions[0])
 	s.runOnWorkers(func(_ int, w *worker, finished func()) {
 		for _, partition := range partitions {

@@ -100,7 +100,7 @@ func (w *worker) handleUnsafeRecoveryQuery(fromNodeID uint64, query *peerpb.Unsa
 		reply.Refusal = errLockChanged.Error()
 	case w.replicaStore.isSuperseded(query.Partition):
 		reply.Refusal = fmt.Sprintf("the range of partition %d has a newer descriptor: repeat the command", id)
-	case r == nil && w.replicaStore.claims.hasReplica(id), r != nil && (r.isRemoved || r.incoming.IsInstalling()):
+	case r == nil && w.replicaStore.claims.HasReplica(id), r != nil && (r.isRemoved || r.incoming.IsInstalling()):
 		reply.Refusal = fmt.Sprintf("its replica of partition %d is changing: repeat the command", id)
 	case r != nil:
 		reply.Log = r.rejoin.DescribeLog()

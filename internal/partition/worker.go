@@ -17,6 +17,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
+	"github.com/handoffdb/handoffdb/internal/partition/prefetch"
 	"github.com/handoffdb/handoffdb/internal/partition/proposal"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
@@ -28,7 +29,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
-	"github.com/handoffdb/handoffdb/internal/util/jobqueue"
 	"github.com/handoffdb/handoffdb/internal/util/pacing"
 )
 
@@ -68,8 +68,7 @@ type worker struct {
 
 	logs           *raftlog.Store
 	progress       progressMonitor
-	senders        []env.Sender
-	senderIndex    map[env.Sender]struct{}
+	outbox         outbox
 	sendWindows    *replication.Windows
 	bulk           bulkScheduler
 	batcher        *proposal.Batcher
@@ -79,8 +78,7 @@ type worker struct {
 	followerBuffer []membership.FollowerProgress
 	commitDecoder  logpb.CommitDecoder
 	snapshots      *raftsnapshot.Service
-	prober         storage.Prober
-	prefetches     *jobqueue.Queue
+	prefetcher     *prefetch.Prefetcher
 
 	// pollPacer spaces the repeated polls of followers.
 	pollPacer pacing.Pacer
@@ -104,7 +102,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 			InputLag: replicaStore.InputLag,
 		},
 		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),
-		replicasByID: make(map[uint64]*replica), senderIndex: make(map[env.Sender]struct{}),
+		replicasByID: make(map[uint64]*replica), outbox: outbox{isQueued: make(map[env.Sender]bool)},
 		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
 		sendWindows: replication.NewWindows(replicaStore.Settings.BulkBytes/2, replicaStore.Settings.PeerWindowBytes/replicaStore.LoopCount),
 	}
@@ -113,7 +111,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 		NodeID: w.nodeID, Loop: loop, Runtime: w.runtime, Engine: replicaStore.Engine, Metrics: w.metrics, Logger: replicaStore.Logger,
 		Slots: replicaStore.snapshotSlots, ChunkBytes: replicaStore.Settings.BulkBytes, Send: w.sendToPeer,
 	})
-	w.prefetches = jobqueue.New(w.runtime.Go, w.loop.Post, maxPrefetchCount)
+	w.prefetcher = prefetch.New(loop, w.runtime, replicaStore.Settings.StepBytes)
 	w.permits = admission.NewWindow(w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount)
 	w.batcher = proposal.NewBatcher(w.loop, w.permits, replicaStore.Settings.BusyProposalCount)
 	w.store.GetFormatVersion, w.resources.GetRoute = replicaStore.Directory.GetFormatVersion, replicaStore.Directory.GetRoute
@@ -134,29 +132,15 @@ func (w *worker) endTurn() {
 	w.dirty = w.dirty[:0]
 	w.logs.SubmitRecords()
 	w.permits.GrantPermits()
-	for _, sender := range w.senders {
-		sender.Flush()
-	}
-	clear(w.senderIndex)
-	clear(w.senders)
-	w.senders = w.senders[:0]
+	w.outbox.flushSenders()
 	w.progress.turnCount.Add(1)
-}
-
-// send queues message on sender until the end of the turn.
-func (w *worker) send(sender env.Sender, message proto.Message) {
-	sender.Send(message)
-	if _, isQueued := w.senderIndex[sender]; !isQueued {
-		w.senderIndex[sender] = struct{}{}
-		w.senders = append(w.senders, sender)
-	}
 }
 
 func (w *worker) sendToPeer(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
 	if nodeID == w.nodeID {
 		w.replicaStore.HandlePeerMessage(nodeID, proto.CloneOf(message))
 	} else {
-		w.send(w.replicaStore.Network.GetSender(nodeID, class), message)
+		w.outbox.sendMessage(w.replicaStore.Network.GetSender(nodeID, class), message)
 	}
 }
 

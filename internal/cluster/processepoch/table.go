@@ -1,11 +1,16 @@
 // Package processepoch keeps two processes with one node ID from both counting in quorums.
 //
-// The processes of a node are totally ordered. Each node records the newest process of
-// every peer before it hears from that process, and exchanges no message with an older one
-// again, in either direction.
-// A process votes only after all other voters have answered its recovery probes, so by
-// then they have superseded its predecessors. The order only has to be the same everywhere:
-// a process that is refused for its epoch starts again with a higher one.
+// The recovery of a replica is safe only if its node's previous process is never heard again.
+// The processes of a node are therefore totally ordered by their epochs. Each node records the
+// newest process of every peer in processes.json before it completes the handshake, passes it on
+// in recovery replies, and exchanges no message with an older one again. A process votes only
+// after all other voters have answered its recovery probes, so by then they refuse its
+// predecessors. The order only has to be the same everywhere: a process that is refused for its
+// epoch starts again with a higher one, and so repeats its recovery.
+//
+// Before a node accepts a new epoch, it dials the peer's known address, and refuses the newcomer
+// if another process answers there. A forwarded probe or reply names its sender's process, which
+// the destination admits in the same way.
 //
 // A Table is safe for concurrent use.
 package processepoch

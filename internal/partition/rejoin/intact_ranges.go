@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/partition/claims"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -14,8 +15,8 @@ import (
 // acknowledged nothing for the child that the disk does not show. It is safe for
 // concurrent use.
 type IntactRanges struct {
-	engine       engine.Engine
-	findAncestor func(*api.Descriptor) *api.Descriptor
+	engine engine.Engine
+	table  *claims.Table
 
 	mutex sync.Mutex
 	// intactIDs holds the replicas that have lost no data.
@@ -24,10 +25,9 @@ type IntactRanges struct {
 	ancestors []*api.Descriptor
 }
 
-// LoadIntactRanges reads the saved ancestors from store. findAncestor returns the descriptor of the
-// local replica for which IsAncestor holds, or nil.
-func LoadIntactRanges(store engine.Engine, findAncestor func(*api.Descriptor) *api.Descriptor) *IntactRanges {
-	return &IntactRanges{engine: store, findAncestor: findAncestor, intactIDs: make(map[uint64]bool), ancestors: storage.LoadIntactRanges(store)}
+// LoadIntactRanges reads the saved ancestors from store.
+func LoadIntactRanges(store engine.Engine, table *claims.Table) *IntactRanges {
+	return &IntactRanges{engine: store, table: table, intactIDs: make(map[uint64]bool), ancestors: storage.LoadIntactRanges(store)}
 }
 
 // DeleteAncestors forgets the saved ancestors. It must precede the first message of any replica.
@@ -51,10 +51,10 @@ func (i *IntactRanges) isIntact(partition *api.Descriptor) bool {
 	if partition == nil || partition.Id == api.MetadataPartitionID {
 		return false
 	}
-	claim := i.findAncestor(partition)
+	claim := i.table.FindAncestor(partition)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return claim != nil && i.intactIDs[claim.Id] || slices.ContainsFunc(i.ancestors, func(other *api.Descriptor) bool { return IsAncestor(other, partition) })
+	return claim != nil && i.intactIDs[claim.Id] || slices.ContainsFunc(i.ancestors, func(other *api.Descriptor) bool { return claims.IsAncestor(other, partition) })
 }
 
 // SaveIntactRange must precede a snapshot or a removal that replaces the descriptor with
@@ -69,9 +69,4 @@ func (m *Machine) SaveIntactRange(successor *api.Descriptor) (isSaved bool) {
 	defer i.mutex.Unlock()
 	i.ancestors = append(i.ancestors, m.target.GetDescriptor())
 	return true
-}
-
-// IsAncestor reports whether other predates the split that created partition.
-func IsAncestor(other, partition *api.Descriptor) bool {
-	return partition.Id != api.MetadataPartitionID && other.Id != partition.Id && other.ContainsKey(partition.Start)
 }
