@@ -8,14 +8,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
-const (
-	// IdentityFormatVersion is the first format version in which a cluster has an identity.
-	IdentityFormatVersion = 2
-	// LatestFormatVersion is the highest that this build supports. Earlier versions are released,
-	// so data that their builds would misread needs this one to be active.
-	LatestFormatVersion = format.LatestVersion
-)
-
 var clusterIdentityPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 // ClusterIdentity is the random ID that a cluster gets when it is founded, as 32
@@ -36,8 +28,7 @@ func ParseClusterIdentity(text string) (ClusterIdentity, error) {
 	return ClusterIdentity(text), nil
 }
 
-// Affiliation is the part of a ClusterRecord that a node states in each handshake. It
-// is zero for a build that supports only format version 1.
+// Affiliation is the part of a ClusterRecord that a node states in each handshake.
 type Affiliation struct {
 	Identity ClusterIdentity `json:"identity,omitempty"`
 	Lineage  string          `json:"lineage,omitempty"`
@@ -68,16 +59,11 @@ func (r *ClusterRecord) GetAffiliation() Affiliation {
 func (r *ClusterRecord) CheckNode(nodeID uint64, remote Affiliation) error {
 	local := r.GetAffiliation()
 	switch {
-	case local.Identity == "" && r.GetHasAcceptedLoss() && remote == Affiliation{}:
-		return fmt.Errorf("the cluster needs format version %d since it has accepted a loss, but node %d runs a build that supports only version 1", IdentityFormatVersion, nodeID)
 	case local.Identity == "" || local.Identity == remote.Identity:
 		return nil
 	case remote.Identity != "":
 		return fmt.Errorf("node %d belongs to another cluster of the same name: it has %v, expected %v", nodeID, remote, local)
-	case remote.Lineage == "":
-		return fmt.Errorf("the cluster with %v has format version %d, but node %d runs a build that supports only version 1: "+
-			"run a newer build, on an empty data directory unless the node took part in the upgrade", local, IdentityFormatVersion, nodeID)
-	case !slices.Contains(r.ParticipantLineages, remote.Lineage):
+	case remote.Lineage == "" || !slices.Contains(r.ParticipantLineages, remote.Lineage):
 		return fmt.Errorf("node %d has data of format version 1 that took no part in an upgrade of the cluster with %v: "+
 			"it is from another cluster of the same name, or an old copy", nodeID, local)
 	}
@@ -89,5 +75,5 @@ func (r *ClusterRecord) GetMinFormatVersion() uint32 {
 	if r.GetIdentity() == "" && !r.GetHasAcceptedLoss() {
 		return 1
 	}
-	return max(IdentityFormatVersion, r.FoundingFormatVersion, r.RequiredFormatVersion)
+	return max(uint32(format.ClusterIdentity), r.FoundingFormatVersion, r.RequiredFormatVersion)
 }

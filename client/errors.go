@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -187,10 +186,6 @@ func convertResponseError(err error) error {
 		return ErrSnapshotExpired
 	case api.ErrorCode_ERROR_CODE_PERMISSION_DENIED:
 		return fmt.Errorf("%w: %s", ErrPermissionDenied, responseErr.Message)
-	}
-	// This is how a leader of the format-1 release refuses a ceiling, the only field that it lacks.
-	if strings.HasPrefix(responseErr.Message, "Mutation has ") && strings.HasSuffix(responseErr.Message, " unknown fields") {
-		return newInvalidError("a ceiling needs format version 2, but a leader runs a release of version 1: finish the upgrade of all nodes first")
 	}
 	return &InvalidError{responseErr.Error()}
 }

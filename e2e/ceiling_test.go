@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,9 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/handoffdb/handoffdb/api/gateway"
-	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
-	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 func TestBoundsHoldInGatewayAndCommandLine(t *testing.T) {
@@ -56,27 +52,4 @@ func TestBoundsHoldInGatewayAndCommandLine(t *testing.T) {
 		}
 	}
 	c.requireRows(rows{"alice": "7", "bob": "7"})
-}
-
-func TestCeilingIsRefusedUntilUpgradeIsComplete(t *testing.T) {
-	c := startReleasedCluster(t)
-	c.attachToCluster()
-	addWithCeiling := func() error {
-		return c.store.Apply(c.ctx, client.AddWithCeiling([]byte("alice"), 5, 5), client.Add([]byte("zoe"), -5))
-	}
-	requireRefusal := func() {
-		t.Helper()
-		if invalid, isInvalid := errors.AsType[*client.InvalidError](addWithCeiling()); !isInvalid || !strings.Contains(invalid.Reason, "ceiling needs format version 2") {
-			t.Fatalf("Apply returned %v, expected an *InvalidError that names format version 2", invalid)
-		}
-	}
-	requireRefusal()
-	c.restartWithBuild(1, testbinary.Current)
-	c.switchLeaders(1)
-	requireRefusal()
-	c.restartWithBuild(2, testbinary.Current)
-	c.restartWithBuild(3, testbinary.Current)
-	c.waitForFormatVersion(format.LatestVersion)
-	c.requireSuccess(addWithCeiling())
-	c.requireRows(rows{"alice": "5", "zoe": "-5", "a-restarted": "1", "z-restart-count": "3"})
 }

@@ -27,12 +27,11 @@ type diagnosisFinding struct {
 }
 
 type diagnosisResult struct {
-	Healthy       bool
-	Findings      []diagnosisFinding
-	OutdatedNodes []uint64           `json:"outdated_nodes"`
-	Blocked       []diagnosisFinding `json:"blocked_transactions"`
-	Holders       []diagnosisFinding `json:"lock_holders"`
-	Slow          []diagnosisFinding `json:"slow_transactions"`
+	Healthy  bool
+	Findings []diagnosisFinding
+	Blocked  []diagnosisFinding `json:"blocked_transactions"`
+	Holders  []diagnosisFinding `json:"lock_holders"`
+	Slow     []diagnosisFinding `json:"slow_transactions"`
 }
 
 // waitForFinding returns the first finding of kind, and its report.
@@ -154,15 +153,4 @@ func TestDiagnoseNeedsRoleThatListsTransactions(t *testing.T) {
 		holders := runJSONCommand[diagnosisResult](c, "diagnose", "--certs-dir", directory).Holders
 		return len(holders) == 1 && strings.HasSuffix(holders[0].Client, ")")
 	})
-}
-
-func TestDiagnoseWorksWithReleasedNodes(t *testing.T) {
-	c := startReleasedCluster(t)
-	c.attachToCluster()
-	c.commitRows(rows{"alice": "1"})
-	require.Equal(t, []uint64{1, 2, 3}, c.waitForHealthyDiagnosis().OutdatedNodes)
-	require.Contains(t, c.runCommand("partition", "list"), "MiB")
-	c.requireSuccess(c.Kill(3))
-	finding, _ := c.waitForFinding("unreachable_node")
-	require.EqualValues(t, 3, finding.Node)
 }

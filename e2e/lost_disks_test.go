@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
 const lossReason = "have lost their data"
@@ -105,60 +104,6 @@ func TestAcceptedLossOfTwoDisksReportsIncompletePayment(t *testing.T) {
 	c.requireRows(rows{"alice": "90", "zoe": "0"})
 	c.commitRows(rows{"zoe": "10"})
 	c.waitUntilHealthy()
-}
-
-// The release founds its replicas again on an empty disk, and reports no mark.
-func TestWipedNodeOfReleaseCountsAsMarked(t *testing.T) {
-	c := startReleasedCluster(t)
-	c.attachToCluster()
-	restartWith := func(nodeID uint64, executable string) {
-		c.Nodes[nodeID-1].Arguments[0] = executable
-		c.requireSuccess(errors.Join(c.Kill(nodeID), c.Restart(nodeID)))
-		c.waitUntilHealthy()
-	}
-	restartWith(1, testbinary.GetPath(t))
-	restartWith(2, testbinary.GetPath(t))
-	c.requireSuccess(c.Kill(1))
-	expected, original := rows{"alice": "90", "zoe": "10"}, filepath.Join(t.TempDir(), "original")
-	c.commitRows(expected)
-	c.requireSuccess(errors.Join(c.Kill(2), c.Kill(3), os.Rename(c.getDataDirectory(2), original), os.RemoveAll(c.getDataDirectory(3))))
-	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2), c.Restart(3)))
-	c.requireLossReported()
-	c.requireCommandFailure("node 3 supports only format version 1", "partition", "recover")
-
-	c.requireSuccess(errors.Join(c.Kill(2), os.RemoveAll(c.getDataDirectory(2)), os.Rename(original, c.getDataDirectory(2)), c.Restart(2)))
-	c.requireRows(expected)
-	c.waitUntilHealthy()
-	// The release reads a log with marked records.
-	c.requireSuccess(errors.Join(c.Kill(1), os.RemoveAll(c.getDataDirectory(1)), c.Restart(1)))
-	c.waitUntilHealthy()
-	restartWith(1, c.release.GetPath(t))
-	c.switchLeaders(1)
-	c.requireRows(expected)
-}
-
-// Node 3 never returns, so format version 2 is not activated.
-func TestAcceptedLossEndsDowngrade(t *testing.T) {
-	c := startReleasedCluster(t)
-	c.attachToCluster()
-	c.commitRows(rows{"zoe": "10"})
-	c.requireSuccess(errors.Join(c.Kill(1), c.Kill(2), c.Kill(3), os.RemoveAll(c.getDataDirectory(2))))
-	c.Nodes[0].Arguments[0], c.Nodes[1].Arguments[0] = testbinary.GetPath(t), testbinary.GetPath(t)
-	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2)))
-	c.waitUntil("the loss is reported", func() bool { return strings.Contains(c.runCommand("node", "list"), "--lost-nodes 3") })
-	c.runCommand("partition", "recover", "--lost-nodes", "3", "--accept-loss")
-	c.commitRows(rows{"zoe": "20"})
-
-	c.wipeNodes(3)
-	c.restartNodes(3)
-	c.waitForNodeListText([]uint64{1, 2}, "since it has accepted a loss, but node 3 runs a build")
-	for index := range 2 {
-		c.Nodes[index].Arguments[0] = c.release.GetPath(t)
-		c.requireSuccess(c.Kill(c.Nodes[index].ID))
-		if err := c.Restart(c.Nodes[index].ID); err == nil || !strings.Contains(err.Error(), "format version is 2, but this build supports 1") {
-			t.Errorf("the downgrade of node %d returned %v, expected a refusal of the directory", index+1, err)
-		}
-	}
 }
 
 func TestOneCommandEndsWaitForNodeThatNeverReturns(t *testing.T) {

@@ -189,7 +189,7 @@ func TestLargePartitionSplitsByItself(t *testing.T) {
 }
 
 func TestRollingUpgradeRaisesFormatVersion(t *testing.T) {
-	const oldLimit, newLimit = "--max-format-version=1", "--max-format-version=2"
+	const oldLimit, newLimit = "--max-format-version=3", "--max-format-version=4"
 	c := startLoadedCluster(t, localcluster.Options{GetNodeArguments: func(uint64, []localcluster.Node) []string { return []string{oldLimit} }})
 	restartWithLimit := func(nodeID uint64, limit string) error {
 		c.requireSuccess(c.Terminate(nodeID))
@@ -211,12 +211,12 @@ func TestRollingUpgradeRaisesFormatVersion(t *testing.T) {
 		nodeID uint64
 		limit  string
 	}{{1, newLimit}, {2, newLimit}, {1, oldLimit}, {3, newLimit}, {1, newLimit}} {
-		waitForFormatVersion(1)
+		waitForFormatVersion(3)
 		c.requireSuccess(restartWithLimit(step.nodeID, step.limit))
 	}
-	waitForFormatVersion(2)
+	waitForFormatVersion(4)
 
-	const refusal = "active format version is 2, but node"
+	const refusal = "active format version is 4, but node"
 	_, err := c.AddNode(c.ctx, oldLimit)
 	c.requireErrorText(err, refusal)
 	// The flush of a drain makes the version durable on the node.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"crypto/tls"
 	"net/http"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
-	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 	"github.com/handoffdb/handoffdb/internal/security"
 )
 
@@ -122,20 +120,4 @@ func TestReaderReadsButChangesNothing(t *testing.T) {
 
 	c.requireSuccess(open.Commit(c.ctx))
 	c.requireRows(rows{"alice": "1", "bob": "3", "zoe": "2"})
-}
-
-func TestReleasedNodeRefusesReader(t *testing.T) {
-	t.Parallel()
-	release := testbinary.GetRelease(t)
-	release.GetPath(t)
-	c := &releasedCluster{startLocalCluster(context.Background(), t, testTimeout, localcluster.Options{NodeCount: 1, PartitionCount: 1, TLS: true}), release}
-	t.Cleanup(func() { c.requireSuccess(c.Stop()) })
-	c.foundWithRelease()
-	directory, config := c.issueReaderCertificate()
-
-	c.requireCommandFailure(`certificate has role "reader"`, "put", "alice", "1", "--certs-dir", directory)
-	require.Equal(t, http.StatusForbidden, c.getSecureStatusCode(config, "/metrics"))
-	_, err := gateway.NewGatewayClient(c.dialSecureGateway(config)).Begin(c.ctx, &gateway.BeginRequest{})
-	c.requireCode(err, codes.Unavailable)
-	c.beginOnGateway(gateway.NewGatewayClient(c.dialSecureGateway(c.GetClientConfig().TLS)), "alice")
 }

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // releasedCluster is a cluster that a release has founded.
@@ -18,9 +21,9 @@ type releasedCluster struct {
 	release *testbinary.Build
 }
 
-// startReleasedCluster is startClusterOfRelease with format version 1.
+// startReleasedCluster is startClusterOfRelease with the earliest release that this build serves.
 func startReleasedCluster(t *testing.T) *releasedCluster {
-	return startClusterOfRelease(t, testbinary.GetRelease(t))
+	return startClusterOfRelease(t, testbinary.GetRelease(t, format.MinVersion))
 }
 
 // startClusterOfRelease marks t as parallel. The caller must call attachToCluster.
@@ -46,7 +49,7 @@ func (c *releasedCluster) foundWithRelease() {
 		c.Nodes[index].Arguments[0] = c.release.GetPath(c.t)
 		c.requireSuccess(c.Restart(c.Nodes[index].ID))
 	}
-	if c.release != testbinary.GetRelease(c.t) {
+	if c.release != testbinary.GetRelease(c.t, 1) {
 		c.runExecutable(c.release, "cluster", "init", "--endpoints", strings.Join(c.GetEndpoints(), ","))
 	}
 	// The release's command waits for leaders, and writes cluster.json in its format.
@@ -69,15 +72,6 @@ func (c *releasedCluster) runReleasedCommand(arguments ...string) string {
 	return c.runExecutable(c.release, append(arguments, "--cluster", c.Directory)...)
 }
 
-// addReleasedNode joins node 4, and moves node 1's replica of partition 2 to it.
-func (c *releasedCluster) addReleasedNode() localcluster.Node {
-	c.t.Helper()
-	node, err := c.AddNode(c.ctx)
-	c.requireSuccess(err)
-	c.runReleasedCommand("partition", "move", "2", "--from", "1", "--to", "4")
-	return node
-}
-
 func (c *releasedCluster) waitForFormatVersion(expected uint32) {
 	c.t.Helper()
 	for _, node := range c.Nodes {
@@ -91,4 +85,21 @@ func (c *releasedCluster) waitForFormatVersion(expected uint32) {
 			return status.FormatVersion == expected
 		})
 	}
+}
+
+// listPartitionLayout returns the start key and the voters of each partition.
+func (c *testCluster) listPartitionLayout() (startKeys []string, voters []string) {
+	c.t.Helper()
+	routes, err := c.admin.ListPartitions(c.ctx)
+	c.requireSuccess(err)
+	for _, route := range routes {
+		startKeys = append(startKeys, string(route.Partition.Start))
+		voters = append(voters, fmt.Sprint(slices.Sorted(slices.Values(route.Partition.Voters))))
+	}
+	return startKeys, voters
+}
+
+func (c *testCluster) newGatewayCommit(target gateway.GatewayClient, creditedKeys ...string) *gateway.CommitRequest {
+	_, request := c.beginCredits(target, creditedKeys...)
+	return request
 }

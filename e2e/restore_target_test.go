@@ -1,15 +1,18 @@
 package e2e
 
 import (
-	"os/exec"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/admin/backup"
 )
 
 func TestClusterDoesNotReportCommitOfAnotherAsAborted(t *testing.T) {
@@ -28,19 +31,15 @@ func TestClusterDoesNotReportCommitOfAnotherAsAborted(t *testing.T) {
 }
 
 func TestRestoreExpiresEarlierCommitsOfItsTarget(t *testing.T) {
-	release := testbinary.GetFormat2Release(t).GetPath(t)
 	original, standby := startCluster(t), startOtherCluster(t)
 	original.commitCredit("alice")
 	standby.runCommand("backup", "restore", original.createBackup())
 	lostID := original.commitCredit("alice")
 	original.splitAt("a")
 
-	// The manifest of this command does not name the original as a source.
-	directory := filepath.Join(t.TempDir(), "backup")
-	if output, err := exec.CommandContext(standby.ctx, release, "backup", "create", directory,
-		"--endpoints", strings.Join(standby.GetEndpoints(), ",")).CombinedOutput(); err != nil {
-		t.Fatalf("backup create: %v\n%s", err, output)
-	}
+	// A manifest of format version 2 does not name the original as a source.
+	directory := standby.createBackup()
+	standby.removeSourceTags(directory)
 	original.requireCommandFailure("expected an empty cluster", "backup", "restore", directory)
 	original.requireStatus(lostID, client.StatusCommitted)
 
@@ -51,4 +50,16 @@ func TestRestoreExpiresEarlierCommitsOfItsTarget(t *testing.T) {
 		original.requireStatus(original.commitCredit(key), client.StatusCommitted)
 	}
 	original.requireRows(rows{"A": "1", "alice": "2"})
+}
+
+func (c *testCluster) removeSourceTags(backupDirectory string) {
+	path, manifest := filepath.Join(backupDirectory, "manifest.json"), backup.Manifest{}
+	content, err := os.ReadFile(path)
+	c.requireSuccess(errors.Join(err, json.Unmarshal(content, &manifest)))
+	manifest.Version, manifest.SourceTags, manifest.Checksum = 2, nil, ""
+	content, err = json.Marshal(manifest)
+	c.requireSuccess(err)
+	manifest.Checksum = fmt.Sprintf("%x", sha256.Sum256(content))
+	content, err = json.Marshal(manifest)
+	c.requireSuccess(errors.Join(err, os.WriteFile(path, content, 0o600)))
 }

@@ -16,11 +16,10 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin/backup"
-	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
@@ -378,34 +377,8 @@ func (c *testCluster) beginWithoutRequest(key string) client.TransactionID {
 	return txn.ID()
 }
 
-func TestClusterOfFormatVersion1RefusesRestoreButCanBeRestoredElsewhere(t *testing.T) {
-	c := startCluster(t)
-	heldBack := startLocalCluster(c.ctx, t, testTimeout, localcluster.Options{
-		NodeCount: 1, SplitKeys: []string{"m", "x"}, ServerArguments: []string{"--max-format-version", "1"},
-	})
-	heldBack.attachToCluster()
-	heldBack.requireCommandFailure("needs format version 2", "backup", "restore", c.createBackup())
-	heldBack.requireRestoreState("none")
-
-	// Tokens of format version 1 name no cluster. The restored cluster has the first one's
-	// partition, another range in place of the second one's, and lacks the third one's.
-	source := heldBack.connectGateways()[0]
-	var commits []*gateway.CommitRequest
-	for _, key := range []string{"bob", "tom", "zoe"} {
-		commits = append(commits, heldBack.newGatewayCommit(source, key))
-		_, err := source.Commit(c.ctx, commits[len(commits)-1])
-		c.requireSuccess(err)
-	}
-	c.runCommand("backup", "restore", heldBack.createBackup(), "--no-split")
-	for _, commit := range commits {
-		_, err := c.connectGateways()[0].Commit(c.ctx, commit)
-		c.requireCode(err, codes.NotFound)
-	}
-	c.requireRows(rows{"bob": "1", "tom": "1", "zoe": "1"})
-}
-
 func TestReleasedClientIsRefusedDuringRestoreAndServedAfterIt(t *testing.T) {
-	executable := testbinary.GetRelease(t).GetPath(t)
+	executable := testbinary.GetRelease(t, format.MinVersion).GetPath(t)
 	source := startCluster(t)
 	runReleased := func(c *testCluster, input string, arguments ...string) (string, error) {
 		command := exec.CommandContext(c.ctx, executable, append(arguments, "--cluster", c.Directory)...)

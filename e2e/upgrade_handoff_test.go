@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
@@ -12,7 +11,7 @@ import (
 
 func TestHandoffPassesBetweenReleaseAndCurrentBuild(t *testing.T) {
 	// The contexts fill several chunks. Their sizes are on both sides of the limit for packed writes.
-	const transactionCount, valueBytesStep, backgroundCopyTime = 100, 50, 2 * time.Second
+	const transactionCount, valueBytesStep = 100, 50
 	c := startReleasedCluster(t)
 	c.attachToCluster()
 	c.requireSuccess(c.Terminate(1))
@@ -35,10 +34,6 @@ func TestHandoffPassesBetweenReleaseAndCurrentBuild(t *testing.T) {
 			c.requireSuccess(txn.Put(c.ctx, []byte(key), []byte(expected[key])))
 			_, _, err := txn.Get(c.ctx, []byte(key+"-absent"))
 			c.requireSuccess(err)
-		}
-		if round == 2 {
-			// The release logs idle transactions ahead of a switch.
-			time.Sleep(backgroundCopyTime)
 		}
 		c.switchLeaders(nodeID)
 	}

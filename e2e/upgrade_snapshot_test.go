@@ -23,7 +23,7 @@ func TestSnapshotPassesBetweenReleaseAndCurrentBuild(t *testing.T) {
 		}
 		c.commitRows(batch)
 	}
-	// Node 2 keeps the release, and with it the cluster keeps format version 1.
+	// Node 2 keeps the release, and with it the cluster keeps format version 3.
 	rebuildNode := func(nodeID uint64, build *testbinary.Build) {
 		t.Helper()
 		c.wipeNodes(nodeID)

@@ -16,7 +16,7 @@ func TestReleaseReadsTablesThatCurrentBuildHasFlushed(t *testing.T) {
 	c.attachToCluster()
 	expected := rows{"a-kept": "1"}
 	c.commitRows(rows{"a-kept": "1", "a-deleted": "1"})
-	// The other nodes keep the release, and with it the cluster keeps format version 1.
+	// The other nodes keep the release, and with it the cluster keeps format version 3.
 	restartNode := func(build *testbinary.Build) {
 		t.Helper()
 		c.requireSuccess(c.Terminate(1))

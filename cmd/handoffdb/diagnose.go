@@ -84,15 +84,11 @@ func printFindings(output io.Writer, report *diagnosis.Report, limit int) {
 			fmt.Fprintf(output, "%s: %d more, which --output json lists.\n", finding.Kind, counts[finding.Kind]-limit)
 		}
 	}
-	if len(report.OutdatedNodeIDs) > 0 {
-		fmt.Fprintf(output, "Nodes %s run an older build, which reports neither locks, load nor slow disks.\n", joinIDs(report.OutdatedNodeIDs))
-	}
 }
 
 type diagnosisSummary struct {
 	IsHealthy        bool                     `json:"healthy"`
 	NodeCount        int                      `json:"node_count"`
-	OutdatedNodes    []uint64                 `json:"outdated_nodes,omitempty"`
 	Findings         []findingSummary         `json:"findings"`
 	ContendedKeys    []contendedKeySummary    `json:"contended_keys"`
 	Blocked          []transactionSummary     `json:"blocked_transactions"`
@@ -141,7 +137,7 @@ func convertMicrosecondsToMs(microseconds int64) float64 { return float64(micros
 
 func newDiagnosisSummary(report *diagnosis.Report) diagnosisSummary {
 	summary := diagnosisSummary{
-		IsHealthy: len(report.Findings) == 0, NodeCount: report.NodeCount, OutdatedNodes: report.OutdatedNodeIDs,
+		IsHealthy: len(report.Findings) == 0, NodeCount: report.NodeCount,
 		Findings: []findingSummary{}, ContendedKeys: []contendedKeySummary{}, SlowTransactions: []slowTransactionSummary{},
 		Blocked: newTransactionSummaries(report.Details.Waiters), Holders: newTransactionSummaries(report.Details.Holders),
 	}

@@ -14,9 +14,9 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
-	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/partition"
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
+	formats "github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/server"
 )
 
@@ -82,7 +82,7 @@ func (f *serverFlags) registerPlacement(command *cobra.Command) {
 	flags.StringVar(&f.splitSize, "split-size", fmt.Sprintf("%dMiB", settings.SplitBytes>>20), "`size` of rows above which a partition splits, in MiB or GiB")
 	flags.IntVar(&settings.MaxMovesPerNode, "max-moves", settings.MaxMovesPerNode, "`count` of automatic replica moves that a node sends or receives at once")
 	flags.DurationVar(&settings.Interval, "placement-interval", settings.Interval, "least time between two rounds of the placement controller")
-	flags.Uint32Var(&f.config.Node.MaxFormatVersion, "max-format-version", node.MaxFormatVersion, "highest format `version` to activate; hold it back to allow a downgrade")
+	flags.Uint32Var(&f.config.Node.MaxFormatVersion, "max-format-version", formats.LatestVersion, "highest format `version` to activate; hold it back to allow a downgrade")
 }
 
 func (f *serverFlags) buildConfig() (config server.Config, err error) {
@@ -138,8 +138,8 @@ func (f *serverFlags) checkValues() error {
 		return fmt.Errorf("--balance-after is %v and --transfer-cooldown is %v, expected at least 0", config.Placement.BalanceAfter, config.Placement.TransferCooldown)
 	case config.Placement.MaxMovesPerNode < 1:
 		return fmt.Errorf("--max-moves is %d, expected at least 1", config.Placement.MaxMovesPerNode)
-	case config.Node.MaxFormatVersion < node.MinFormatVersion || config.Node.MaxFormatVersion > node.MaxFormatVersion:
-		return fmt.Errorf("--max-format-version is %d, but this build supports %d to %d", config.Node.MaxFormatVersion, node.MinFormatVersion, node.MaxFormatVersion)
+	case config.Node.MaxFormatVersion < formats.MinVersion || config.Node.MaxFormatVersion > formats.LatestVersion:
+		return fmt.Errorf("--max-format-version is %d, but this build supports %d to %d", config.Node.MaxFormatVersion, formats.MinVersion, formats.LatestVersion)
 	}
 	for _, address := range f.config.Node.JoinAddresses {
 		if err := checkAddress(address); err != nil {

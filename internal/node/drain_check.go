@@ -15,9 +15,7 @@ import (
 // lower ID answers that it is draining, and the other no longer counts on it.
 
 const (
-	// drainQueryFormatVersion is the first whose builds all answer a DrainQuery.
-	drainQueryFormatVersion = 3
-	drainQueryInterval      = 250 * time.Millisecond
+	drainQueryInterval = 250 * time.Millisecond
 	// drainQueryTimeout is below the timeout of an administrative request.
 	drainQueryTimeout = 2 * time.Second
 )
@@ -119,7 +117,7 @@ func (n *Node) advanceDrainCheck() {
 		return
 	}
 	isExpired := n.loop.Now() >= n.drainCheck.deadline
-	if refusal := n.findDrainRefusal(true); refusal != nil || isExpired && n.directory.GetFormatVersion() < drainQueryFormatVersion {
+	if refusal := n.findDrainRefusal(true); refusal != nil {
 		n.endDrainCheck(refusal)
 	} else if refusal = n.findDrainRefusal(false); refusal == nil || isExpired {
 		n.endDrainCheck(refusal)

@@ -4,16 +4,10 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
-
-	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
-// The format versions of log entries and stored data that this build supports.
-// A node may write a format only once it is the cluster's active version.
-const (
-	MinFormatVersion = 1
-	MaxFormatVersion = format.LatestVersion
-)
+// GetFormatVersion returns the cluster's active format version, or an earlier one.
+func (n *Node) GetFormatVersion() uint32 { return n.directory.GetFormatVersion() }
 
 // requireFormatVersion calls done, on the control loop, once no build without version
 // can open the data directory.

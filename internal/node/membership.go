@@ -7,12 +7,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // GetFormats returns the format versions that the node supports.
 func (c Config) GetFormats() *api.FormatRange {
-	return &api.FormatRange{Min: MinFormatVersion, Max: cmp.Or(c.MaxFormatVersion, MaxFormatVersion)}
+	return &api.FormatRange{Min: format.MinStoredVersion, Max: cmp.Or(c.MaxFormatVersion, format.LatestVersion)}
 }
 
 // CountMembers returns the number of nodes in the directory that are not removed.

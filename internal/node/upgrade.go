@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -17,7 +18,7 @@ import (
 // in answer to its pings.
 //
 // Invariant: a node's directory has format version 2 only after its disk has the
-// identity, so a build of version 1 never opens data that it would misread.
+// identity.
 
 // GetClusterRecord returns the node's cluster. The result is immutable.
 func (n *Node) GetClusterRecord() *api.ClusterRecord { return n.record.Load() }
@@ -38,7 +39,7 @@ func (n *Node) lacksIdentity() bool {
 
 // requiresIdentity reports whether formatVersion must wait for the adoption.
 func (n *Node) requiresIdentity(formatVersion uint32) bool {
-	return formatVersion >= api.IdentityFormatVersion && n.lacksIdentity()
+	return format.IsActive(format.ClusterIdentity, formatVersion) && n.lacksIdentity()
 }
 
 // offerUpgrade answers the ping of a node without an identity.
@@ -85,21 +86,10 @@ func (n *Node) adoptUpgrade(upgrade *api.ClusterUpgrade, done func(error)) {
 			n.Logger.Error("cannot adopt the cluster identity", "error", err)
 		} else {
 			n.publishClusterTag()
-			n.Logger.Info("adopted the cluster identity; a downgrade to format version 1 is no longer possible", "cluster_identity", record.Identity)
+			n.Logger.Info("adopted the cluster identity", "cluster_identity", record.Identity)
 		}
 		done(err)
 	})
-}
-
-// handleAcceptLoss ends the possibility of a downgrade, which the identity does too.
-func (n *Node) handleAcceptLoss(respond func(*api.Response)) {
-	if !n.lacksIdentity() {
-		respond(&api.Response{})
-		return
-	}
-	record := proto.CloneOf(n.GetClusterRecord())
-	record.HasAcceptedLoss = true
-	n.replaceRecord(record, func() { n.handleAcceptLoss(respond) }, newErrorResponder(respond))
 }
 
 // replaceRecord calls done once record is durable. During another replacement, which

@@ -114,8 +114,8 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	w.prefetcher = prefetch.New(loop, w.runtime, replicaStore.Settings.StepBytes)
 	w.permits = admission.NewWindow(w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount)
 	w.batcher = proposal.NewBatcher(w.loop, w.permits, replicaStore.Settings.BusyProposalCount)
-	w.store.GetFormatVersion, w.resources.GetRoute = replicaStore.Directory.GetFormatVersion, replicaStore.Directory.GetRoute
 	w.elections = consensus.Scheduler{Loop: loop, Metrics: w.metrics, GetRandom: w.runtime.GetRandom}
+	w.resources.GetRoute = replicaStore.Directory.GetRoute
 	w.store.SetClock(w.loop.ReadClock)
 	w.loop.SetEndTurn(w.endTurn)
 	w.loop.Post(w.wakeLeaders)

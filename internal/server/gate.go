@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 const (
@@ -50,10 +52,10 @@ func (g *clusterGate) GetAffiliation() api.Affiliation {
 	return g.server.node.GetClusterRecord().GetAffiliation()
 }
 
-func (g *clusterGate) CheckNode(nodeID uint64, remote api.Affiliation) error {
+func (g *clusterGate) CheckNode(nodeID uint64, remote api.Affiliation, formatVersion uint32) error {
 	record := g.server.node.GetClusterRecord()
-	err := record.CheckNode(nodeID, remote)
-	if record.Identity == "" && remote.Identity == "" && remote.Lineage != record.Lineage && !g.server.node.IsKnown(nodeID) {
+	err := cmp.Or(record.CheckNode(nodeID, remote), format.CheckPeer(nodeID, formatVersion, g.server.node.GetFormatVersion()))
+	if err == nil && record.Identity == "" && remote.Identity == "" && remote.Lineage != record.Lineage && !g.server.node.IsKnown(nodeID) {
 		err = g.checkMember(nodeID)
 	}
 	g.mutex.Lock()

@@ -108,7 +108,7 @@ type openGate api.Affiliation
 
 func (g openGate) GetAffiliation() api.Affiliation { return api.Affiliation(g) }
 
-func (openGate) CheckNode(uint64, api.Affiliation) error { return nil }
+func (openGate) CheckNode(uint64, api.Affiliation, uint32) error { return nil }
 
 func isPeerAccepted(t *testing.T, clusterID string, gate openGate, node localcluster.Node, config *tls.Config) bool {
 	observer := make(handshakeObserver, 1)

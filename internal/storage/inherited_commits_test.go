@@ -18,7 +18,7 @@ func splitOffChild(p *Partition, key string, childID uint64) *Partition {
 func TestChildOfBusyPartitionInheritsAllCommitsFromTheTimeThatItStates(t *testing.T) {
 	for _, count := range []int{100, 40_000} {
 		memory, _, _ := newTestPartition(0)
-		p := loadAtVersion(memory, 64<<10, OutcomeFormatVersion)
+		p := NewStore(memory, 64<<10).Load(1, 0)
 		p.State.Partition.RangeGeneration = 1
 		// All start times are in one window of a block.
 		startTime, expectedIDs := testStartTime&^blockWindowMask, []api.TransactionID(nil)

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// OutcomeFormatVersion is the first whose builds all read blocks of outcomes. A build
-	// that does not would take their commits for aborted. Blocks are read at any version.
-	OutcomeFormatVersion = 3
 	// maxPreloadedCount bounds the outcomes that Load adds to the filter.
 	maxPreloadedCount = 4096
 	// maxSpareOutcomeBytes bounds the bodies for which a partition keeps memory between flushes.
@@ -79,17 +76,11 @@ func (o *Outcomes) updateOutcomeFilter() {
 func (o *Outcomes) saveOutcomes() {
 	o.updateOutcomeFilter()
 	buffer := &o.buffer
-	if o.store.GetFormatVersion() < OutcomeFormatVersion {
-		for _, outcome := range buffer.unsaved {
-			o.store.set(o.makeKey(kindOutcome, outcome.id[:]), api.MustMarshal(decodeOutcomeBody(outcome.id, buffer.getBody(outcome))))
-		}
-	} else {
-		slices.SortFunc(buffer.unsaved, func(a, b unsavedOutcome) int { return cmp.Compare(b.id.StartTime(), a.id.StartTime()) })
-		for remaining := buffer.unsaved; len(remaining) > 0; {
-			key, value, count := o.encodeBlock(remaining)
-			o.store.set(key, value)
-			remaining = remaining[count:]
-		}
+	slices.SortFunc(buffer.unsaved, func(a, b unsavedOutcome) int { return cmp.Compare(b.id.StartTime(), a.id.StartTime()) })
+	for remaining := buffer.unsaved; len(remaining) > 0; {
+		key, value, count := o.encodeBlock(remaining)
+		o.store.set(key, value)
+		remaining = remaining[count:]
 	}
 	if *buffer = (outcomeBuffer{unsaved: buffer.unsaved[:0], bodies: buffer.bodies[:0]}); cap(buffer.bodies) > maxSpareOutcomeBytes {
 		*buffer = outcomeBuffer{}

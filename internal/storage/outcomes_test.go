@@ -39,10 +39,15 @@ func (e *readCountingEngine) NewIterator(span engine.Span) engine.Iterator {
 	return e.Engine.NewIterator(span)
 }
 
-func loadAtVersion(source engine.Engine, bufferLimit int, version uint32) *Partition {
-	store := NewStore(source, bufferLimit)
-	store.GetFormatVersion = func() uint32 { return version }
-	return store.Load(1, 0)
+// storeUnderOwnKeys flushes p as a build of format version 1 or 2 does.
+func storeUnderOwnKeys(p *Partition) {
+	o := &p.Outcomes
+	o.updateOutcomeFilter()
+	for _, outcome := range o.buffer.unsaved {
+		o.store.set(o.makeKey(kindOutcome, outcome.id[:]), api.MustMarshal(decodeOutcomeBody(outcome.id, o.buffer.getBody(outcome))))
+	}
+	o.buffer = outcomeBuffer{}
+	p.store.Flush()
 }
 
 // applyOutcome prepares id first if it commits.
@@ -106,8 +111,11 @@ func TestOutcomesSurviveFlushesRestartsUpgradesAndPurges(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"add": addOutcomes,
 			"restart": func(t *rapid.T) {
+				if rapid.Bool().Draw(t, "is format version 2") {
+					storeUnderOwnKeys(p)
+				}
 				p.store.Flush()
-				p = loadAtVersion(memory, rapid.SampledFrom([]int{0, 200, 1 << 20}).Draw(t, "buffer"), rapid.SampledFrom([]uint32{2, 2, 1}).Draw(t, "version"))
+				p = NewStore(memory, rapid.SampledFrom([]int{0, 200, 1 << 20}).Draw(t, "buffer")).Load(1, 0)
 			},
 			"purge": func(t *rapid.T) {
 				endTime, isSilent := max(p.State.PurgedBefore, rapid.Int64Range(testStartTime, testStartTime+2*blockWindowMask).Draw(t, "end time")), rapid.Bool().Draw(t, "is silent")
@@ -144,7 +152,7 @@ func commitPayments(p *Partition, count int) (wallTime int64) {
 func TestOutcomesTakeFewBytesAndExpireWhole(t *testing.T) {
 	const count = 10_000
 	memory, _, _ := newTestPartition(0)
-	p := loadAtVersion(memory, 64<<10, OutcomeFormatVersion)
+	p := NewStore(memory, 64<<10).Load(1, 0)
 	wallTime := commitPayments(p, count)
 	keyCount, byteCount := measureOutcomes(memory)
 	require.Less(t, keyCount, count/100)
@@ -154,20 +162,11 @@ func TestOutcomesTakeFewBytesAndExpireWhole(t *testing.T) {
 	require.Zero(t, keyCount)
 }
 
-func TestFormatVersion1StoresEachOutcomeUnderItsID(t *testing.T) {
-	memory, store, p := newTestPartition(1 << 20)
-	id := api.NewTransactionID(testStartTime, 1, 1)
-	commitAt(p, id, testStartTime+1)
-	store.Flush()
-	actual, _ := memory.Get(slices.Concat([]byte("p\x00\x00\x00\x00\x00\x00\x00\x01o"), id[:]))
-	require.Equal(t, api.MustMarshal(&api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: testStartTime + 1}), actual)
-}
-
 func TestNewTransactionsSeldomReadTheEngine(t *testing.T) {
 	const count = 1000
 	memory, _, _ := newTestPartition(0)
 	counting := &readCountingEngine{Engine: memory}
-	p := loadAtVersion(counting, 256<<10, OutcomeFormatVersion)
+	p := NewStore(counting, 256<<10).Load(1, 0)
 	futureID := api.NewTransactionID(testStartTime+int64(time.Hour), 1, 1)
 	commitAt(p, futureID, testStartTime)
 	wallTime := commitPayments(p, 10_000)
@@ -181,7 +180,7 @@ func TestNewTransactionsSeldomReadTheEngine(t *testing.T) {
 	}
 	// About 1,000 outcomes have overtaken these transactions.
 	requireFewReads(wallTime - int64(100*time.Millisecond))
-	p = loadAtVersion(counting, 256<<10, OutcomeFormatVersion)
+	p = NewStore(counting, 256<<10).Load(1, 0)
 	requireFewReads(wallTime + 1)
 }
 
@@ -191,7 +190,7 @@ func TestIncompleteTransactionsAreListedOnceFromAllKindsOfKey(t *testing.T) {
 	for index := range int64(3 * incompletePageCount) {
 		if index == incompletePageCount {
 			p.store.Flush()
-			p = loadAtVersion(memory, 1<<10, OutcomeFormatVersion)
+			p = NewStore(memory, 1<<10).Load(1, 0)
 		}
 		id := api.NewTransactionID(testStartTime+index%1000*int64(time.Millisecond), uint64(index), 1)
 		applyOutcome(p, id, &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED, Timestamp: testStartTime, Participants: []uint64{1, silentID}})

@@ -18,9 +18,6 @@ const maxDeferredFactor = 4
 // Invariant: Flush runs only between entries, before an entry's first write, or in
 // savePartialEntry. Otherwise a crash could leave an entry half applied.
 type Store struct {
-	// GetFormatVersion returns the cluster's active format version. The default is 1.
-	GetFormatVersion func() uint32
-
 	outcomeFilter outcomeFilter
 	engine        engine.Engine
 	bufferLimit   int
@@ -47,8 +44,8 @@ type bufferedWrite struct {
 // NewStore returns a store that buffers about bufferLimit bytes.
 func NewStore(target engine.Engine, bufferLimit int) *Store {
 	return &Store{
-		GetFormatVersion: func() uint32 { return 1 }, outcomeFilter: newOutcomeFilter(bufferLimit / 2),
-		engine: target, bufferLimit: bufferLimit, maxBatchBytes: defaultMaxBatchBytes, writes: make(map[string]bufferedWrite),
+		outcomeFilter: newOutcomeFilter(bufferLimit / 2),
+		engine:        target, bufferLimit: bufferLimit, maxBatchBytes: defaultMaxBatchBytes, writes: make(map[string]bufferedWrite),
 	}
 }
 

@@ -11,8 +11,9 @@ import (
 type Gate interface {
 	// GetAffiliation returns what the local node states. It may change during a run.
 	GetAffiliation() api.Affiliation
-	// CheckNode returns why the node nodeID is refused, if it is. It may block.
-	CheckNode(nodeID uint64, remote api.Affiliation) error
+	// CheckNode returns why the node nodeID is refused, if it is. formatVersion is the highest
+	// of its build, or 0 before version 4. It may block.
+	CheckNode(nodeID uint64, remote api.Affiliation, formatVersion uint32) error
 }
 
 // GetAffiliation returns what the dialed node stated in the handshake.
@@ -26,11 +27,11 @@ func getAffiliation(gate Gate) api.Affiliation {
 }
 
 // checkGate admits every client, which has no node ID and checks the node itself.
-func checkGate(gate Gate, nodeID uint64, remote api.Affiliation) error {
+func checkGate(gate Gate, nodeID uint64, remote api.Affiliation, formatVersion uint32) error {
 	if gate == nil || nodeID == 0 {
 		return nil
 	}
-	if err := gate.CheckNode(nodeID, remote); err != nil {
+	if err := gate.CheckNode(nodeID, remote, formatVersion); err != nil {
 		return &RefusedError{Reason: err.Error()}
 	}
 	return nil
@@ -41,7 +42,7 @@ func (a *Acceptor) checkDialer(greeting *hello) error {
 	if a.ExplainWaiting != nil && !greeting.AcceptsWaiting {
 		return &RefusedError{Reason: a.ExplainWaiting(greeting.Source, greeting.Affiliation), IsWaiting: true}
 	}
-	return checkGate(a.Gate, greeting.Source.NodeID, greeting.Affiliation)
+	return checkGate(a.Gate, greeting.Source.NodeID, greeting.Affiliation, greeting.FormatVersion)
 }
 
 // IsWaiting reports whether err is the refusal by a node without data.

@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // The dialer sends a hello and the node answers with a reply. Each is the magic,
@@ -54,6 +55,11 @@ func newRefusedError(format string, arguments ...any) error {
 	return &RefusedError{Reason: fmt.Sprintf(format, arguments...)}
 }
 
+// NewUnsupportedNodeError refuses a node of format version 1 or 2.
+func NewUnsupportedNodeError(nodeID uint64) error {
+	return newRefusedError("node %d is of format version 1 or 2, but this program needs version %d or later: upgrade the cluster first", nodeID, format.MinVersion)
+}
+
 type hello struct {
 	MinVersion int       `json:"min_version"`
 	MaxVersion int       `json:"max_version"`
@@ -70,6 +76,9 @@ type hello struct {
 	Program string `json:"program,omitempty"`
 	// UsesRequestIDBase requests reply.RequestIDBase.
 	UsesRequestIDBase bool `json:"uses_request_id_base,omitempty"`
+
+	// FormatVersion is the highest of the dialer's build. Builds before version 4 omit it.
+	FormatVersion uint32 `json:"format_version,omitempty"`
 
 	// requestIDBase is that of the reply.
 	requestIDBase uint64
@@ -89,6 +98,15 @@ type reply struct {
 	Conflict *processepoch.Conflict `json:"conflict,omitempty"`
 	// RequestIDBase is the result of Conn.GetRequestIDBase.
 	RequestIDBase uint64 `json:"request_id_base,omitempty"`
+	// FormatVersion is as in hello.
+	FormatVersion uint32 `json:"format_version,omitempty"`
+}
+
+// isUnsupportedClient recognizes a client of format version 1 or 2. A build of version 3 states no
+// version either, but requests a request ID base unless it addresses a node for a single query.
+func (h *hello) isUnsupportedClient() bool {
+	isNodeQuery := h.Source.NodeID != 0 || h.DestinationID != 0 || h.AcceptsWaiting
+	return h.Kind == kindClient && h.FormatVersion == 0 && !h.UsesRequestIDBase && !isNodeQuery
 }
 
 // negotiate returns the wire version on which the node local accepts the hello.
@@ -101,6 +119,9 @@ func (h *hello) negotiate(local Identity) (version int, err error) {
 			h.MinVersion, h.MaxVersion, local.NodeID, minWireVersion, maxWireVersion)
 	case !isPeer && h.Kind != kindClient:
 		err = newRefusedError("connection kind is %.32q, expected %q or %q", h.Kind, kindClient, kindPeer)
+	case h.isUnsupportedClient():
+		err = newRefusedError("the client is of format version 1 or 2, but node %d serves versions %d to %d: upgrade the client",
+			local.NodeID, format.MinVersion, format.LatestVersion)
 	case h.Source.ClusterID != local.ClusterID && (isPeer || h.Source.ClusterID != ""):
 		err = newRefusedError("dialer expects cluster %.80q, but node %d belongs to cluster %q",
 			h.Source.ClusterID, local.NodeID, local.ClusterID)

@@ -13,11 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 func newPeerHello() hello {
 	return hello{
-		MinVersion: minWireVersion, MaxVersion: maxWireVersion, Kind: kindPeer,
+		FormatVersion: format.LatestVersion,
+		MinVersion:    minWireVersion, MaxVersion: maxWireVersion, Kind: kindPeer,
 		Source: Identity{ClusterID: testIdentity.ClusterID, NodeID: 2}, DestinationID: testIdentity.NodeID,
 	}
 }

@@ -19,8 +19,8 @@ const (
 // delivery could take effect after the client has reported that there are no effects. It does
 // the same for first statements, whose replay would open a context that no client releases.
 //
-// Request IDs increase on each connection. They start at a random base if the client
-// supports that, so a request of another connection is recognized too. The zero value has
+// Request IDs increase on each connection. They start at a random base on each connection
+// of package client, so a request of another connection is recognized too. The zero value has
 // base 0. A ReplayFilter is not safe for concurrent use.
 type ReplayFilter struct {
 	highestID uint64
@@ -28,7 +28,7 @@ type ReplayFilter struct {
 	receivedBits uint64
 }
 
-func drawRequestIDBase() uint64 { return rand.Uint64() >> 2 }
+func drawRequestIDBase() uint64 { return rand.Uint64()>>2 | 1 }
 
 // GetRequestIDBase returns the number that the IDs of the connection's requests must count up from.
 func (c *Conn) GetRequestIDBase() uint64 { return c.hello.requestIDBase }

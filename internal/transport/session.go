@@ -14,6 +14,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 const (
@@ -92,7 +93,7 @@ func dialSession(ctx context.Context, connect connectFunction, address string, c
 	for _, hostAddress := range hostAddresses {
 		addresses = append(addresses, net.JoinHostPort(hostAddress, port))
 	}
-	greeting.MinVersion, greeting.MaxVersion = minWireVersion, maxWireVersion
+	greeting.MinVersion, greeting.MaxVersion, greeting.FormatVersion = minWireVersion, maxWireVersion, format.LatestVersion
 	race := addressRace{connect: connect, maxHandshakeCount: len(addresses)}
 	if greeting.Kind == kindPeer {
 		// The handshake that loses would replace the winner's connection on the peer.
@@ -163,8 +164,11 @@ func (s *session) sendHello() error {
 	if answer.Version < minWireVersion || answer.Version > maxWireVersion {
 		return newRefusedError("node chose wire version %d, expected %d to %d", answer.Version, minWireVersion, maxWireVersion)
 	}
+	if s.hello.UsesRequestIDBase && answer.RequestIDBase == 0 {
+		return NewUnsupportedNodeError(answer.Node.NodeID)
+	}
 	s.remote, s.affiliation, s.hello.requestIDBase = answer.Node, answer.Affiliation, answer.RequestIDBase
-	return checkGate(s.hello.gate, s.remote.NodeID, s.affiliation)
+	return checkGate(s.hello.gate, s.remote.NodeID, s.affiliation, answer.FormatVersion)
 }
 
 // classifyTLSError turns a dialer's permanent TLS failures into a RefusedError.
@@ -224,7 +228,9 @@ func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) 
 		if s.hello.UsesRequestIDBase {
 			s.hello.requestIDBase = drawRequestIDBase()
 		}
-		return writeHandshake(s.stream, reply{Version: version, Node: a.Local, Affiliation: getAffiliation(a.Gate), RequestIDBase: s.hello.requestIDBase})
+		return writeHandshake(s.stream, reply{
+			Version: version, Node: a.Local, Affiliation: getAffiliation(a.Gate), RequestIDBase: s.hello.requestIDBase, FormatVersion: format.LatestVersion,
+		})
 	})
 	if err != nil {
 		return nil, err

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
@@ -27,7 +26,7 @@ func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, 
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Version: 1, CreationTime: time.Now().UTC(), Files: make([]File, len(routes))}
+	m := &Manifest{Version: formatVersion, CreationTime: time.Now().UTC(), Files: make([]File, len(routes))}
 	var splitKeys []string
 	for index := 1; index < len(routes); index++ {
 		m.Files[index].StartKey = routes[index].Partition.Start
@@ -50,13 +49,8 @@ func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, 
 		rows := snapshot.Scan(ctx, m.Files[index].StartKey, m.getEndKey(index))
 		return writeRows(getDataPath(options.Directory, index), rows, &m.Files[index], options.Progress)
 	})
-	// A cluster of format version 1 may yet be downgraded, and must then read its backups.
 	if m.ClusterIdentity = cluster.GetClusterIdentity(); err == nil && m.ClusterIdentity != "" {
-		m.Version = api.IdentityFormatVersion
 		m.StartTimeBound, m.SourceTags, err = cluster.GetTransactionOrigins(ctx)
-	}
-	if len(m.SourceTags) > 0 {
-		m.Version = formatVersion
 	}
 	if err == nil {
 		// This also syncs the directory, so the manifest cannot outlast a data file.

@@ -64,9 +64,8 @@ type Finding struct {
 type Report struct {
 	Findings []Finding
 	Details  *api.Diagnostics
-	// NodeCount is the number of members. OutdatedNodeIDs are those whose build reports no details.
-	NodeCount       int
-	OutdatedNodeIDs []uint64
+	// NodeCount is the number of members.
+	NodeCount int
 }
 
 // BuildReport keeps limit elements in each list of details.
@@ -74,9 +73,7 @@ func BuildReport(cluster *Cluster, limit int) *Report {
 	report := &Report{NodeCount: len(cluster.Statuses) + len(cluster.Failures)}
 	var parts []*api.Diagnostics
 	for _, nodeID := range slices.Sorted(maps.Keys(cluster.Statuses)) {
-		if parts = append(parts, cluster.Diagnostics[nodeID]); cluster.Diagnostics[nodeID] == nil {
-			report.OutdatedNodeIDs = append(report.OutdatedNodeIDs, nodeID)
-		}
+		parts = append(parts, cluster.Diagnostics[nodeID])
 	}
 	report.Details = api.MergeDiagnostics(parts, limit)
 	report.Findings = slices.Concat(findOutages(cluster), findNodeFaults(cluster), findLockHolders(parts), findHotKeys(parts))

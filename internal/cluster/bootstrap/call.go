@@ -16,6 +16,7 @@ import (
 	"crypto/tls"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/router"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
@@ -32,13 +33,16 @@ func NewCall(tlsConfig *tls.Config, clusterName string) Call {
 			return nil, err
 		}
 		defer conn.Close()
-		// A build of format version 1 lacks the request, but its handshake tells enough.
-		if remote := conn.GetRemote(); remote.FoundingDigest != "" && conn.GetAffiliation() == (api.Affiliation{}) {
-			return &api.BootstrapState{NodeId: remote.NodeID, Record: &api.ClusterRecord{FoundingDigest: remote.FoundingDigest}}, nil
+		// Only a node of format version 1 has data and no affiliation. It lacks the request.
+		if conn.GetRemote().FoundingDigest != "" && conn.GetAffiliation() == (api.Affiliation{}) {
+			return nil, transport.NewUnsupportedNodeError(conn.GetRemote().NodeID)
 		}
 		response, err := conn.Exchange(ctx, &api.Request{Body: &api.Request_Bootstrap{Bootstrap: request}})
 		if failure := response.GetError(); failure != nil {
 			return nil, &router.ResponseError{Code: failure.Code, Message: failure.Message}
+		}
+		if version := response.GetBootstrapState().GetMaxFormatVersion(); version != 0 && version < format.MinVersion {
+			return nil, transport.NewUnsupportedNodeError(conn.GetRemote().NodeID)
 		}
 		return response.GetBootstrapState(), err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/router"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
@@ -163,7 +164,7 @@ func newRecord(states []*api.BootstrapState, randomID string) *api.ClusterRecord
 		record.FounderTickets = append(record.FounderTickets, state.Ticket)
 		record.FoundingFormatVersion = min(record.FoundingFormatVersion, state.MaxFormatVersion)
 	}
-	if record.FoundingFormatVersion >= api.IdentityFormatVersion {
+	if format.IsActive(format.ClusterIdentity, record.FoundingFormatVersion) {
 		record.Identity = randomID
 	} else {
 		record.Lineage = randomID

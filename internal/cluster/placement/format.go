@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // raiseFormat commits version. A cluster without an identity gets one in the same write,
@@ -15,7 +16,7 @@ import (
 func (c *controller) raiseFormat(ctx context.Context, version uint32, observed observation) error {
 	var upgrade *api.ClusterUpgrade
 	for _, member := range observed.membership.Members {
-		if report := observed.reports[member.Id]; version >= api.IdentityFormatVersion && !member.IsRemoved() && report.GetClusterIdentity() == "" {
+		if report := observed.reports[member.Id]; format.IsActive(format.ClusterIdentity, version) && !member.IsRemoved() && report.GetClusterIdentity() == "" {
 			if upgrade == nil {
 				upgrade = &api.ClusterUpgrade{Identity: api.NewRandomID(platform.FromContext(ctx).GetRandom)}
 			}
@@ -28,7 +29,7 @@ func (c *controller) raiseFormat(ctx context.Context, version uint32, observed o
 		if len(membership.Members) != len(observed.membership.Members) {
 			return errors.New("a node has joined since the format versions were collected")
 		}
-		if membership.FormatVersion < api.IdentityFormatVersion {
+		if !format.IsActive(format.ClusterIdentity, membership.FormatVersion) {
 			membership.Upgrade = upgrade
 		}
 		membership.FormatVersion = max(membership.FormatVersion, version)
@@ -68,7 +69,7 @@ func findPrerequisite(version uint32, upgrade *api.ClusterUpgrade, report *api.N
 	switch {
 	case upgrade != nil && report.GetClusterIdentity() == "":
 		return &api.Announce{Upgrade: upgrade}
-	case version > max(api.IdentityFormatVersion, report.GetRequiredFormatVersion()):
+	case version > report.GetRequiredFormatVersion():
 		return &api.Announce{RequiredFormatVersion: version}
 	}
 	return nil

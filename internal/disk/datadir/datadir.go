@@ -20,11 +20,6 @@ import (
 )
 
 const (
-	// A directory has the format version that its cluster's record requires. A build
-	// without that version refuses it.
-	minFormatVersion = 1
-	maxFormatVersion = format.LatestVersion
-
 	lockFile       = "LOCK"
 	identityFile   = "identity.json"
 	foundingFile   = "founding-digest"
@@ -64,7 +59,7 @@ func Open(path, clusterID string, nodeID uint64) (*Directory, error) {
 	}
 	directory := &Directory{path: filepath.Clean(path), lock: lock}
 	if err = directory.acquireLock(); err == nil {
-		err = directory.checkIdentity(identity{FormatVersion: minFormatVersion, ClusterID: clusterID, NodeID: nodeID})
+		err = directory.checkIdentity(identity{FormatVersion: format.MinVersion, ClusterID: clusterID, NodeID: nodeID})
 	}
 	if err == nil {
 		err = directory.syncContents()
@@ -93,8 +88,8 @@ func (d *Directory) LoadManifestMarker() (*syncmarker.Marker, error) {
 	return syncmarker.Load(vfs.Default, d.GetLogPath(), "manifest")
 }
 
-// SaveClusterRecord durably records which cluster the data belongs to, in the files that
-// a build of format version 1 reads.
+// SaveClusterRecord durably records which cluster the data belongs to, and the format version that
+// a build needs to open it. A node calls it at each start, before its replicas write.
 func (d *Directory) SaveClusterRecord(record *api.ClusterRecord) error {
 	if digest, _ := d.LoadFoundingDigest(); digest != record.FoundingDigest {
 		if err := atomicfile.Write(filepath.Join(d.path, foundingFile), []byte(record.FoundingDigest), 0o644); err != nil {
@@ -102,7 +97,7 @@ func (d *Directory) SaveClusterRecord(record *api.ClusterRecord) error {
 		}
 	}
 	updated := d.stored
-	if updated.FormatVersion, updated.ClusterIdentity = record.GetMinFormatVersion(), record.Identity; updated == d.stored {
+	if updated.FormatVersion, updated.ClusterIdentity = max(format.MinVersion, record.GetMinFormatVersion()), record.Identity; updated == d.stored {
 		return nil
 	}
 	return d.writeIdentity(updated)
@@ -169,8 +164,8 @@ func (d *Directory) checkIdentity(expected identity) error {
 	} else if err != nil {
 		return err
 	}
-	if stored.FormatVersion < minFormatVersion || stored.FormatVersion > maxFormatVersion {
-		return fmt.Errorf("%s: format version is %d, but this build supports %d to %d", identityFile, stored.FormatVersion, minFormatVersion, maxFormatVersion)
+	if stored.FormatVersion < format.MinStoredVersion || stored.FormatVersion > format.LatestVersion {
+		return fmt.Errorf("%s: format version is %d, but this build supports %d to %d", identityFile, stored.FormatVersion, format.MinStoredVersion, format.LatestVersion)
 	}
 	if d.stored = stored; stored.ClusterID != expected.ClusterID || stored.NodeID != expected.NodeID {
 		return fmt.Errorf("belongs to node %d of cluster %q according to %s, expected node %d of cluster %q",

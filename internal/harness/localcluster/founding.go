@@ -14,8 +14,7 @@ func (c *Cluster) foundCluster(ctx context.Context) error {
 	_, err := bootstrap.Initialize(ctx, bootstrap.InitOptions{
 		Endpoints: c.GetEndpoints()[:1], Call: bootstrap.NewCall(c.adminTLS, c.ID), ResponseTimeout: startTimeout, IgnoreExistingCluster: true,
 	})
-	// Options.Binary may be a build that founds a cluster by itself.
-	if err == nil || errors.Is(err, bootstrap.ErrInitialized) {
+	if err == nil {
 		return nil
 	}
 	return errors.Join(context.Cause(ctx), err)

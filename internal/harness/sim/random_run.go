@@ -254,7 +254,7 @@ func (r *RandomRun) CheckResults() {
 	if r.HasShortRetention {
 		r.resolveExpiredOutcomes(recorded)
 	}
-	recorded.HasStrictSnapshots = r.Machines[0].Config.GetFormats().Max == api.LatestFormatVersion
+	recorded.HasStrictSnapshots = true
 	report := history.Check(recorded)
 	r.traceHistory(recorded)
 	r.RequireSuccess("check the history", report.Err())

@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -51,7 +52,7 @@ type Traffic struct {
 func (r *ScaleRun) StartFounders(nodeCount int) {
 	var nodes []*api.NodeInfo
 	for id := uint64(1); id <= uint64(nodeCount); id++ {
-		nodes = append(nodes, &api.NodeInfo{Id: id, Address: FormatAddress(id), Zone: fmt.Sprint(id % scaleZoneCount), FormatVersion: node.MaxFormatVersion})
+		nodes = append(nodes, &api.NodeInfo{Id: id, Address: FormatAddress(id), Zone: fmt.Sprint(id % scaleZoneCount), FormatVersion: format.LatestVersion})
 	}
 	var splitKeys [][]byte
 	for index := range r.PartitionCount - 1 {

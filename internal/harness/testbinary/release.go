@@ -13,22 +13,19 @@ type release struct {
 	commit string
 }
 
-var (
-	format1Release = newRelease("2b5ac654e54ec2b4eb702a963bc5536ecbfd2470")
-	format2Release = newRelease("b5b7aaa5482b9fbb291e20940dfb6f7bd78c337b")
-)
+var releasesByFormatVersion = map[uint32]*release{
+	1: newRelease("2b5ac654e54ec2b4eb702a963bc5536ecbfd2470"),
+	2: newRelease("b5b7aaa5482b9fbb291e20940dfb6f7bd78c337b"),
+	3: newRelease("702112fb20e7cd4fb1db51efdb3ad011696ed69e"),
+}
 
 func newRelease(commit string) *release {
 	return &release{Build{name: commit, getRoot: sync.OnceValues(func() (string, error) { return extractRelease(commit) })}, commit}
 }
 
-// GetRelease returns the release of format version 1. It skips the test if the checkout lacks its commit.
-func GetRelease(t testing.TB) *Build { return format1Release.getBuild(t) }
-
-// GetFormat2Release is GetRelease for format version 2.
-func GetFormat2Release(t testing.TB) *Build { return format2Release.getBuild(t) }
-
-func (r *release) getBuild(t testing.TB) *Build {
+// GetRelease returns the release of formatVersion. It skips the test if the checkout lacks its commit.
+func GetRelease(t testing.TB, formatVersion uint32) *Build {
+	r := releasesByFormatVersion[formatVersion]
 	if err := runCommand("", "git", "cat-file", "-e", r.commit); err != nil {
 		t.Skipf("the checkout lacks the released commit; fetch the whole history: %v", err)
 	}

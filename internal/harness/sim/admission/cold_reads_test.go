@@ -7,7 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
-	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 func drainRows(rows iter.Seq2[client.Row, error]) error {
@@ -108,7 +108,7 @@ func TestColdOutcomeDelaysNoOtherRequest(t *testing.T) {
 	config := sim.NewScriptConfig()
 	config.Settings.WriteBufferBytes = 1
 	sim.RunScript(t, config, func(s *sim.Script) {
-		s.WaitForFormatVersion(storage.OutcomeFormatVersion)
+		s.WaitForFormatVersion(format.LatestVersion)
 		id := s.CommitKeys(sim.FirstKey)
 		s.SleepFor(time.Second)
 		const outcomeBlockPrefix = "p\x00\x00\x00\x00\x00\x00\x00\x01n"

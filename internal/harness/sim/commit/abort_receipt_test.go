@@ -5,16 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestDeclinedPaymentReleasesLocksWithoutCallsBetweenPartitions(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 2, func(s *sim.Script) {
-		s.WaitForFormatVersion(api.LatestFormatVersion)
+		s.WaitForFormatVersion(format.LatestVersion)
 		defer s.Network.RemoveFilter(s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.GetCall() != nil }))
 		debit, credit := client.AddWithFloor(sim.FirstKey, -1, 0), client.Add(sim.SecondKey, 1)
 		declinePayments := func() {

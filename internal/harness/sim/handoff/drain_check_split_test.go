@@ -12,15 +12,16 @@ import (
 func TestSplitDuringDrainCheckDoesNotRefuseDrain(t *testing.T) {
 	t.Parallel()
 	config := sim.NewScriptConfig()
-	config.FormatVersion = 2
 	sim.RunScript(t, config, func(s *sim.Script) {
-		s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+		delay := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
 			return p.To == 3 && message.GetDrainQuery() != nil
 		})
 		drain := s.Control.StartTask(func() error { return s.Admin.Drain(s.NewContext(), 1) })
 		s.SleepFor(500 * time.Millisecond)
 		_, err := s.Admin.SplitPartition(s.NewContext(), []byte("d"))
 		s.RequireSuccess("split", err)
+		s.SleepFor(500 * time.Millisecond)
+		s.Network.RemoveFilter(delay)
 		s.RequireSuccess("drain", s.WaitForTask("the drain", drain))
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -94,23 +93,14 @@ func TestDrainCountsReplicasAfterMove(t *testing.T) {
 	}
 }
 
-// A build without format version 3 answers no query.
-func TestUnansweredDrainQueryRefusesOnlyAtLatestFormatVersion(t *testing.T) {
+func TestUnansweredDrainQueryRefusesDrain(t *testing.T) {
 	t.Parallel()
-	for _, version := range []uint32{2, api.LatestFormatVersion} {
-		config := sim.NewScriptConfig()
-		config.FormatVersion = version
-		sim.RunScript(t, config, func(s *sim.Script) {
-			s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
-				return p.To == 3 && message.GetDrainQuery() != nil
-			})
-			if version == api.LatestFormatVersion {
-				requireDrainRefusal(s, 1)
-			} else {
-				drainAndUndrain(s, 1)
-			}
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+			return p.To == 3 && message.GetDrainQuery() != nil
 		})
-	}
+		requireDrainRefusal(s, 1)
+	})
 }
 
 func TestMoveEndsOnlyAfterUndemotedVoterHasCaughtUp(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -74,7 +75,7 @@ func TestPartitionSurvivesLeaderFailureAtEndOfMove(t *testing.T) {
 	t.Parallel()
 	config := sim.NewScriptConfig()
 	config.NodeCount = 4
-	for _, config.FormatVersion = range []uint32{2, api.LatestFormatVersion} {
+	for _, config.FormatVersion = range []uint32{format.MinVersion, format.LatestVersion} {
 		sim.RunScript(t, config, func(s *sim.Script) {
 			stopLeaderAtEndOfMove(s)
 			s.RequireWritable(sim.FirstKey)

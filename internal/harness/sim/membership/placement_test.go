@@ -139,7 +139,7 @@ func checkReturnOfRemovedNode(t *testing.T, restart func(s *sim.Script, removed 
 func TestFormatVersionRisesOnlyWithAllMembers(t *testing.T) {
 	t.Parallel()
 	config := sim.NewScriptConfig()
-	config.FormatVersion = 1
+	config.FormatVersion = 3
 	sim.RunScript(t, config, func(s *sim.Script) {
 		s.StartControllers(placement.DefaultSettings())
 		requireFormatVersion := func(nodeID uint64, expected uint32) {
@@ -149,22 +149,22 @@ func TestFormatVersionRisesOnlyWithAllMembers(t *testing.T) {
 			s.Require(status.FormatVersion == expected, "node %d has format version %d, expected %d", nodeID, status.FormatVersion, expected)
 		}
 		for _, m := range s.Machines {
-			requireFormatVersion(m.ID, 1)
+			requireFormatVersion(m.ID, 3)
 			m.CrashProcess(sim.CrashKill)
-			requireFormatVersion(m.ID%3+1, 1)
-			m.Config.MaxFormatVersion = 2
+			requireFormatVersion(m.ID%3+1, 3)
+			m.Config.MaxFormatVersion = 4
 			m.StartProcess()
 		}
-		requireFormatVersion(2, 2)
+		requireFormatVersion(2, 4)
 
 		// An old build with an empty disk can learn the version only from its peers.
 		old := s.GetMachine(3)
 		old.CrashProcess(sim.CrashKill)
-		old.Image, old.Config.MaxFormatVersion, old.MayBeRemoved = sim.NewDiskImage(), 1, true
+		old.Image, old.Config.MaxFormatVersion, old.MayBeRemoved = sim.NewDiskImage(), 3, true
 		old.StartProcess()
 		s.SleepFor(time.Second)
-		s.Require(old.StartError != nil && strings.Contains(old.StartError.Error(), "active format version is 2"), "the old build has error %v, expected a refusal", old.StartError)
+		s.Require(old.StartError != nil && strings.Contains(old.StartError.Error(), "active format version is 4"), "the old build has error %v, expected a refusal", old.StartError)
 		old.CrashProcess(sim.CrashKill)
-		old.Config.MaxFormatVersion = 2
+		old.Config.MaxFormatVersion = 4
 	})
 }

@@ -1,0 +1,147 @@
+package e2e
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api/gateway"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
+)
+
+const (
+	storedDescriptionFile = "description.json"
+	storedBackupDirectory = "backup"
+)
+
+// storedRelease describes an archive with the data directories of a killed cluster, and its backup.
+type storedRelease struct {
+	ClusterID string
+	StartKeys []string
+	// Rows are the acknowledged rows, and those of the backup. JSON would change a binary string.
+	Rows []client.Row
+	// AppliedCommit is the encoded gateway.CommitRequest of CommittedID.
+	AppliedCommit []byte
+	CommittedID   string
+	// AbortedIDs are an open transaction, and one that is prepared on only one of two partitions.
+	AbortedIDs []string
+	// UnreplicatedID adds 1 to each of UnreplicatedKeys. Only the leader has logged its entries.
+	UnreplicatedID   string
+	UnreplicatedKeys []string
+}
+
+func getStoredReleasePath(formatVersion uint32) string {
+	return filepath.Join("testdata", "releases", fmt.Sprintf("format-%d.zip", formatVersion))
+}
+
+func runForEachRelease(t *testing.T, test func(t *testing.T, formatVersion uint32)) {
+	for version := uint32(format.MinStoredVersion); version < format.LatestVersion; version++ {
+		t.Run(fmt.Sprint("format version ", version), func(t *testing.T) { test(t, version) })
+	}
+}
+
+func extractStoredRelease(t *testing.T, formatVersion uint32) (directory string, stored storedRelease, expected rows) {
+	archive, err := zip.OpenReader(getStoredReleasePath(formatVersion))
+	require.NoError(t, err)
+	defer archive.Close()
+	directory, expected = t.TempDir(), rows{}
+	require.NoError(t, os.CopyFS(directory, archive))
+	content, err := os.ReadFile(filepath.Join(directory, storedDescriptionFile))
+	require.NoError(t, errors.Join(err, json.Unmarshal(content, &stored)))
+	for _, row := range stored.Rows {
+		expected[string(row.Key)] = string(row.Value)
+	}
+	return directory, stored, expected
+}
+
+func (c *testCluster) parseTransactionID(text string) client.TransactionID {
+	id, err := client.ParseTransactionID(text)
+	c.requireSuccess(err)
+	return id
+}
+
+func TestStoredDataDirectoriesOpenWhole(t *testing.T) {
+	t.Parallel()
+	runForEachRelease(t, func(t *testing.T, formatVersion uint32) {
+		t.Parallel()
+		directory, stored, expected := extractStoredRelease(t, formatVersion)
+		// This start only chooses the nodes' arguments, and reserves their ports.
+		options := localcluster.Options{SplitKeys: []string{"m"}, ServerArguments: []string{"--placement-interval=1h"}}
+		c := &releasedCluster{testCluster: startLocalCluster(context.Background(), t, testTimeout, options)}
+		t.Cleanup(func() { c.requireSuccess(c.Stop()) })
+		c.requireSuccess(c.Stop())
+		c.ID = stored.ClusterID
+		for index := range c.Nodes {
+			node := &c.Nodes[index]
+			node.Arguments = append(node.Arguments, "--cluster-id", c.ID)
+			source := filepath.Join(directory, filepath.Base(node.DataDirectory))
+			c.requireSuccess(errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(source, node.DataDirectory)))
+		}
+		// Without rounds of the controller, the cluster serves at the stored version.
+		c.restartNodes(founderIDs...)
+		require.Contains(t, c.runCommand("get", "alice"), expected["alice"])
+		c.runCommand("txn", "-e", "put early 1", "-e", "put z-early 1")
+		c.requireSuccess(c.Stop())
+		for index := range c.Nodes {
+			c.Nodes[index].Arguments = append(c.Nodes[index].Arguments, "--placement-interval=100ms")
+		}
+		c.restartNodes(founderIDs...)
+		c.attachToCluster()
+		c.waitForFormatVersion(format.LatestVersion)
+		c.waitUntilHealthy()
+		expected["early"], expected["z-early"] = "1", "1"
+
+		c.requireStatus(c.parseTransactionID(stored.CommittedID), client.StatusCommitted)
+		resent := &gateway.CommitRequest{}
+		c.requireSuccess(proto.Unmarshal(stored.AppliedCommit, resent))
+		_, err := c.connectGateways()[1].Commit(c.ctx, resent)
+		c.requireSuccess(err)
+		c.waitUntilNoTransactions()
+		for _, id := range stored.AbortedIDs {
+			c.requireStatus(c.parseTransactionID(id), client.StatusAborted)
+		}
+		// The outcome depends on whether node 1 has won the elections.
+		id := c.parseTransactionID(stored.UnreplicatedID)
+		if status, _ := c.store.GetStatus(c.ctx, id); status == client.StatusCommitted {
+			for _, key := range stored.UnreplicatedKeys {
+				expected[key] = "1"
+			}
+		} else {
+			c.requireStatus(id, client.StatusAborted)
+		}
+		routes, err := c.admin.ListPartitions(c.ctx)
+		c.requireSuccess(err)
+		for _, node := range c.Nodes {
+			for _, route := range routes {
+				_, err := c.admin.TransferLeader(c.ctx, route.Partition.Id, node.ID)
+				c.requireSuccess(err)
+			}
+			c.requireRows(expected)
+		}
+		startKeys, _ := c.listPartitionLayout()
+		require.Equal(t, stored.StartKeys, startKeys)
+	})
+}
+
+func TestStoredBackupsRestoreWhole(t *testing.T) {
+	t.Parallel()
+	runForEachRelease(t, func(t *testing.T, formatVersion uint32) {
+		c := startCluster(t)
+		directory, stored, expected := extractStoredRelease(t, formatVersion)
+		c.runCommand("backup", "verify", filepath.Join(directory, storedBackupDirectory))
+		c.runCommand("backup", "restore", filepath.Join(directory, storedBackupDirectory))
+		c.requireRows(expected)
+		startKeys, _ := c.listPartitionLayout()
+		require.Equal(t, stored.StartKeys, startKeys)
+	})
+}
