@@ -107,9 +107,13 @@ func TestStoredDataDirectoriesOpenWhole(t *testing.T) {
 		_, err := c.connectGateways()[1].Commit(c.ctx, resent)
 		c.requireSuccess(err)
 		c.waitUntilNoTransactions()
-		for _, id := range stored.AbortedIDs {
-			c.requireStatus(c.parseTransactionID(id), client.StatusAborted)
+		// An ID of version 1 has no cluster tag, so without a record it may be another cluster's.
+		unrecordedStatus := client.StatusAborted
+		if !format.IsActive(format.ClusterIdentity, formatVersion) {
+			unrecordedStatus = client.StatusExpired
 		}
+		c.requireStatus(c.parseTransactionID(stored.AbortedIDs[0]), unrecordedStatus)
+		c.requireStatus(c.parseTransactionID(stored.AbortedIDs[1]), client.StatusAborted)
 		// The outcome depends on whether node 1 has won the elections.
 		id := c.parseTransactionID(stored.UnreplicatedID)
 		if status, _ := c.store.GetStatus(c.ctx, id); status == client.StatusCommitted {
@@ -117,7 +121,7 @@ func TestStoredDataDirectoriesOpenWhole(t *testing.T) {
 				expected[key] = "1"
 			}
 		} else {
-			c.requireStatus(id, client.StatusAborted)
+			require.Contains(t, []client.Status{client.StatusAborted, unrecordedStatus}, status)
 		}
 		routes, err := c.admin.ListPartitions(c.ctx)
 		c.requireSuccess(err)
