@@ -206,7 +206,12 @@ func TestDamagedFiles(t *testing.T) {
 			}
 			c.runSubtest(damageName+" in "+kind, func(c *testCluster) {
 				c.restoreDataDirectory(1, original)
+				c.confirmCopy(1)
 				c.writeDataFile(1, path, content)
+				// Damage to this file makes the directory count as a copy again.
+				if path == "wal/origin.json" && content != nil {
+					c.confirmCopy(1)
+				}
 				hasRows := filepath.Ext(path) == ".sst" || filepath.Ext(path) == ".blob"
 				c.checkDamage(path, original[path], !hasRows || damageName != "bit flip", expected)
 			})

@@ -31,6 +31,11 @@ func (c *testCluster) replaceDataDirectory(nodeID uint64, replacement string) st
 	return previous
 }
 
+func (c *testCluster) confirmCopy(nodeID uint64) {
+	c.t.Helper()
+	c.runCommand("node", "confirm-copy", "--data-dir", c.getDataDirectory(nodeID))
+}
+
 // waitForReadError fails if a read of key succeeds before one fails with expected.
 func (c *testCluster) waitForReadError(key, expected string) {
 	c.t.Helper()
@@ -85,7 +90,7 @@ func TestNodesMoveToNewVolumes(t *testing.T) {
 	}
 	c.waitForReadError("alice", "handoffdb node confirm-copy")
 	for _, node := range c.Nodes {
-		c.runCommand("node", "confirm-copy", "--data-dir", node.DataDirectory)
+		c.confirmCopy(node.ID)
 	}
 	c.restartAllNodes()
 	c.requireRows(expected)

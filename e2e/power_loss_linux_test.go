@@ -119,7 +119,7 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 	c.requireSuccess(c.Stop())
 	for _, node := range c.Nodes {
 		c.moveToLoopDevice(node.DataDirectory)
-		c.runCommand("node", "confirm-copy", "--data-dir", node.DataDirectory)
+		c.confirmCopy(node.ID)
 		c.requireSuccess(c.Restart(node.ID))
 	}
 	c.attachToCluster()

@@ -32,7 +32,7 @@ func (s *Server) recordDiskEvidence(tail wal.Tail, hasState bool, disk *diskMoni
 	case wal.TailClean:
 	}
 	if s.diskEvidence.IsCopy {
-		s.logger.Warn("the data directory is a copy, and counts as an empty disk until its replicas have caught up", "directory", s.config.DataDirectory)
+		s.logger.Warn("the data directory is a copy according to wal/origin.json, and counts as an empty disk until its replicas have caught up", "directory", s.config.DataDirectory)
 	}
 	if err = s.directory.SaveEvidence(s.diskEvidence); errors.Is(err, syscall.ENOSPC) {
 		disk.HandleNoSpace(err)
