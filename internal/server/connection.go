@@ -20,6 +20,7 @@ func (s *Server) listen(address *net.TCPAddr) error {
 	if err != nil {
 		return err
 	}
+	s.listenerAddress = listener.Addr().String()
 	go func() {
 		for {
 			tcp, err := listener.AcceptTCP()

@@ -66,6 +66,17 @@ func checkReadiness(status *api.NodeStatus) error {
 	return nil
 }
 
+// checkServerReadiness adds the faults that the node's status does not show.
+func (s *Server) checkServerReadiness(status *api.NodeStatus) error {
+	if err := cmp.Or(s.checkRefusal(), checkReadiness(status)); err != nil {
+		return err
+	}
+	if err := s.controllerErr.Load(); err != nil && *err != nil && s.node.IsMetadataLeader() {
+		return fmt.Errorf("placement controller cannot connect: %w", *err)
+	}
+	return nil
+}
+
 // serveHealth succeeds during the replay of the log, which a restart would only repeat,
 // and after a decommission, when the node would refuse to start.
 func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
@@ -79,7 +90,7 @@ func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	status, err := s.getStatus()
 	if err == nil {
-		err = cmp.Or(s.checkRefusal(), checkReadiness(status))
+		err = s.checkServerReadiness(status)
 	}
 	writeCheckResult(writer, err)
 }
@@ -102,7 +113,7 @@ func (s *Server) getExporterState() (state exporter.State) {
 		state.Storage = &exporter.Storage{TotalBytes: usage.TotalBytes, FreeBytes: usage.AvailBytes, Engine: s.store.GetStatistics()}
 	}
 	if status, err := s.getStatus(); err == nil {
-		state.Status, state.IsReady = status, checkReadiness(status) == nil
+		state.Status, state.IsReady = status, s.checkServerReadiness(status) == nil
 	}
 	return state
 }

@@ -24,9 +24,9 @@ func (s *Server) runController() {
 			<-s.reloads
 			cancel()
 		}()
-		placement.RunController(ctx, placement.ControllerConfig{
+		placement.RunController(s.newSelfContext(ctx), placement.ControllerConfig{
 			Settings: s.config.Placement, NodeID: s.config.Node.Node.Id, IsActive: s.node.IsMetadataLeader, Logger: s.logger,
-			GetClientConfig: s.getSelfConfig,
+			GetClientConfig: s.getSelfConfig, ReportConnection: func(err error) { s.controllerErr.Store(&err) },
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 const (
@@ -45,7 +46,7 @@ func (c *selfConnection[T]) get(ctx context.Context) (_ T, err error) {
 		c.retireLocked()
 		ctx, cancel := context.WithTimeout(ctx, selfConnectTimeout)
 		defer cancel()
-		c.connection, err = c.connect(ctx, c.server.getSelfConfig())
+		c.connection, err = c.connect(c.server.newSelfContext(ctx), c.server.getSelfConfig())
 		c.isOpen, c.identity = err == nil, identity
 	}
 	return c.connection, err
@@ -63,6 +64,12 @@ func (c *selfConnection[T]) retireLocked() {
 		time.AfterFunc(retiredConnectionGracePeriod, func() { retired.Close() })
 	}
 	c.isOpen = false
+}
+
+// newSelfContext makes a client reach the node at its listener. Behind NAT or a firewall, a node
+// may be unable to dial its own advertised address.
+func (s *Server) newSelfContext(ctx context.Context) context.Context {
+	return platform.NewRedirectingContext(ctx, s.config.Node.Node.Address, s.listenerAddress)
 }
 
 func (s *Server) getSelfConfig() client.Config {

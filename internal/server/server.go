@@ -84,6 +84,11 @@ type Server struct {
 	consoleAdmin  selfConnection[*admin.Admin]
 	activity      metrics.ActivityLog
 
+	// listenerAddress is where the process reaches its own port.
+	listenerAddress string
+	// controllerErr is the result of the placement controller's latest attempt to connect.
+	controllerErr atomic.Pointer[error]
+
 	// reloads tells runController of new certificates.
 	reloads   chan struct{}
 	conflicts chan error

@@ -33,6 +33,8 @@ const (
 // network multiplexes a client's requests over one connection per address.
 type network struct {
 	tlsConfig *tls.Config
+	// socketAddresses is that of system.
+	socketAddresses map[string]string
 	// dialContext ends when the network is closed.
 	dialContext context.Context
 	cancelDials context.CancelFunc
@@ -83,7 +85,7 @@ func (n *network) getConnection(address string) *connection {
 // dialNode refuses a node of another cluster, whose routes would otherwise be merged
 // with this one's.
 func (n *network) dialNode(c *connection, address string) (*transport.Conn, error) {
-	conn, err := transport.Dial(n.dialContext, address, transport.DialOptions{TLS: n.tlsConfig, UsesRequestIDBase: true})
+	conn, err := transport.Dial(n.dialContext, address, transport.DialOptions{TLS: n.tlsConfig, SocketAddress: n.socketAddresses[address], UsesRequestIDBase: true})
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,13 @@ func FromContext(ctx context.Context) Platform {
 var monotonicOrigin = time.Now()
 
 // system is the Platform of the operating system.
-type system struct{}
+type system struct{ socketAddresses map[string]string }
+
+// NewRedirectingContext returns a context with the operating system's Platform, whose networks
+// dial socketAddress for the node at address.
+func NewRedirectingContext(ctx context.Context, address, socketAddress string) context.Context {
+	return NewContext(ctx, system{map[string]string{address: socketAddress}})
+}
 
 func (system) GetMonotonicTime() time.Duration { return time.Since(monotonicOrigin) }
 
@@ -47,4 +53,8 @@ func (system) GetRemainingTime(ctx context.Context) (remaining time.Duration, ha
 
 func (system) Go(task func()) { go task() }
 
-func (system) NewNetwork(tlsConfig *tls.Config) Network { return newNetwork(tlsConfig) }
+func (s system) NewNetwork(tlsConfig *tls.Config) Network {
+	n := newNetwork(tlsConfig)
+	n.socketAddresses = s.socketAddresses
+	return n
+}

@@ -31,6 +31,8 @@ type ControllerConfig struct {
 	NodeID   uint64
 	// GetClientConfig returns how to reach the cluster, with administrative rights.
 	GetClientConfig func() client.Config
+	// ReportConnection, if not nil, receives the result of each attempt to connect.
+	ReportConnection func(error)
 	// IsActive reports whether the node leads the metadata partition.
 	IsActive func() bool
 	Logger   *slog.Logger
@@ -43,6 +45,9 @@ func RunController(ctx context.Context, config ControllerConfig) {
 			continue
 		}
 		cluster, err := admin.Connect(ctx, config.GetClientConfig())
+		if config.ReportConnection != nil {
+			config.ReportConnection(err)
+		}
 		if err != nil {
 			config.Logger.Warn("placement controller cannot connect", "error", err)
 			continue
