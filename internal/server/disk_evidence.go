@@ -1,12 +1,11 @@
 package server
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 	"github.com/handoffdb/handoffdb/internal/disk/wal"
 )
 
@@ -34,7 +33,7 @@ func (s *Server) recordDiskEvidence(tail wal.Tail, hasState bool, disk *diskMoni
 	if s.diskEvidence.IsCopy {
 		s.logger.Warn("the data directory is a copy according to wal/origin.json, and counts as an empty disk until its replicas have caught up", "directory", s.config.DataDirectory)
 	}
-	if err = s.directory.SaveEvidence(s.diskEvidence); errors.Is(err, syscall.ENOSPC) {
+	if err = s.directory.SaveEvidence(s.diskEvidence); volume.IsOutOfSpace(err) {
 		disk.HandleNoSpace(err)
 		err = s.directory.SaveEvidence(s.diskEvidence)
 	}

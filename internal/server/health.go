@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 	"github.com/handoffdb/handoffdb/internal/server/exporter"
 )
 
@@ -109,7 +109,7 @@ func (s *Server) getExporterState() (state exporter.State) {
 		state.CertificateExpiry = s.credentials.GetExpiry()
 	}
 	if s.isReady.Load() {
-		usage, _ := vfs.Default.GetDiskUsage(s.config.DataDirectory) // A failure also marks the disk as full.
+		usage, _ := volume.FileSystem.GetDiskUsage(s.config.DataDirectory) // A failure also marks the disk as full.
 		state.Storage = &exporter.Storage{TotalBytes: usage.TotalBytes, FreeBytes: usage.AvailBytes, Engine: s.store.GetStatistics()}
 	}
 	if status, err := s.getStatus(); err == nil {

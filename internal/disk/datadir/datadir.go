@@ -9,12 +9,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
 )
@@ -80,12 +80,12 @@ func (d *Directory) GetStatePath() string { return filepath.Join(d.path, stateDi
 // LoadLogMarker returns the record of the log's end. The log and the engine each hold the other's
 // marker, so neither can be replaced by an older copy alone.
 func (d *Directory) LoadLogMarker() (*syncmarker.Marker, error) {
-	return syncmarker.Load(vfs.Default, d.GetStatePath(), "wal")
+	return syncmarker.Load(volume.FileSystem, d.GetStatePath(), "wal")
 }
 
 // LoadManifestMarker returns the record of the end of the engine's manifest.
 func (d *Directory) LoadManifestMarker() (*syncmarker.Marker, error) {
-	return syncmarker.Load(vfs.Default, d.GetLogPath(), "manifest")
+	return syncmarker.Load(volume.FileSystem, d.GetLogPath(), "manifest")
 }
 
 // SaveClusterRecord durably records which cluster the data belongs to, and the format version that
@@ -119,7 +119,7 @@ func (d *Directory) LoadProcessEpochs(handleNoSpace func(error)) (*processepoch.
 	}
 	table, err := processepoch.Load(content, func(content []byte) error {
 		err := atomicfile.Write(path, content, 0o644)
-		if errors.Is(err, unix.ENOSPC) {
+		if volume.IsOutOfSpace(err) {
 			handleNoSpace(err)
 		}
 		return err
@@ -183,7 +183,7 @@ func (d *Directory) createIdentity(expected identity) error {
 	if err := d.writeIdentity(expected); err != nil {
 		return err
 	}
-	return atomicfile.SyncDirectory(filepath.Join(d.path, ".."))
+	return volume.SyncParent(volume.FileSystem, d.path)
 }
 
 func (d *Directory) writeIdentity(updated identity) error {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // syncContents makes the directory durable. An operator may just have copied it, and the node
@@ -82,12 +82,14 @@ func (d *Directory) syncRegularFile(path string) error {
 }
 
 // syncPath syncs a file or a directory, which take the same system calls.
-func syncPath(path string) error { return ignoreForeignFile(atomicfile.SyncDirectory(path)) }
+func syncPath(path string) error {
+	return ignoreForeignFile(volume.SyncDirectory(volume.FileSystem, path))
+}
 
 // ignoreForeignFile drops the error for a path that the node cannot depend on, such as lost+found,
 // or that is in a file system without syncs, such as a parent in squashfs.
 func ignoreForeignFile(err error) error {
-	for _, ignored := range []error{fs.ErrPermission, fs.ErrNotExist, errors.ErrUnsupported, unix.ENOTDIR, unix.EINVAL, unix.EROFS} {
+	for _, ignored := range []error{fs.ErrPermission, fs.ErrNotExist, unix.ENOTDIR, unix.EROFS} {
 		if errors.Is(err, ignored) {
 			return nil
 		}

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // Position is the end of the synced bytes. The zero value precedes all bytes.
@@ -61,8 +62,7 @@ func (m *Marker) Advance(position Position) error {
 		return nil
 	}
 	err := m.replaceFiles(position)
-	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
-	case syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE:
+	if volume.IsOutOfSpace(err) || volume.IsOutOfDescriptors(err) {
 		return nil
 	}
 	return err
@@ -82,14 +82,5 @@ func (m *Marker) replaceFiles(position Position) error {
 	if err != nil {
 		return err
 	}
-	return SyncDirectory(m.fileSystem, m.directory)
-}
-
-// SyncDirectory makes the entries of directory durable.
-func SyncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return volume.SyncDirectory(m.fileSystem, m.directory)
 }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 const (
@@ -73,7 +73,7 @@ func (d logDirectory) createAndLock() (io.Closer, error) {
 	return lock, nil
 }
 
-func (d logDirectory) sync() error { return syncmarker.SyncDirectory(d.fileSystem, d.path) }
+func (d logDirectory) sync() error { return volume.SyncDirectory(d.fileSystem, d.path) }
 
 // listSequences returns the ascending sequence numbers of the files with suffix.
 func (d logDirectory) listSequences(suffix string) ([]uint64, error) {

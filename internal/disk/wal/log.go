@@ -15,6 +15,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // maxRetainedBufferBytes is the largest group buffer that is reused, so that a
@@ -65,7 +66,7 @@ func (o Options) applyDefaults() Options {
 		o.HandleTail = func(Tail) error { return nil }
 	}
 	o.trailerSyncDelay = cmp.Or(o.trailerSyncDelay, defaultTrailerSyncDelay)
-	o.fileSystem = cmp.Or(o.fileSystem, vfs.Default)
+	o.fileSystem = cmp.Or(o.fileSystem, volume.FileSystem)
 	o.segmentBytes = cmp.Or(o.segmentBytes, getSegmentBytes(o.TruncationBytes))
 	return o
 }

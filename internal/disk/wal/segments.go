@@ -3,8 +3,9 @@ package wal
 import (
 	"errors"
 	"io/fs"
-	"syscall"
 	"time"
+
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 const (
@@ -68,7 +69,7 @@ func (l *Log) prepareWhenSpaceIsFree(sequence uint64) (next *openSegment, err er
 		default:
 		}
 		next, err = l.directory.prepareSegment(spareSequence, sequence, getSegmentCapacity(sequence, l.options.segmentBytes), l.stop)
-		if errors.Is(err, syscall.ENOSPC) {
+		if volume.IsOutOfSpace(err) {
 			if err := l.directory.removeFile(spareSequence, spareSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
@@ -92,7 +93,7 @@ func (l *Log) changeExtent(change func(*extent)) error {
 func (l *Log) retryAfterNoSpace(operation func() error) error {
 	for {
 		err := operation()
-		if !errors.Is(err, syscall.ENOSPC) {
+		if !volume.IsOutOfSpace(err) {
 			return err
 		}
 		l.options.HandleNoSpace(wrapError("add or drop segment", err))
@@ -148,7 +149,7 @@ func (l *Log) dropSegment(dropped segment) error {
 	err := l.directory.renameFile(l.directory.getPath(dropped.sequence, segmentSuffix), l.directory.getPath(dropped.sequence, spareSuffix))
 	if err == nil {
 		l.spares <- dropped.sequence
-	} else if errors.Is(err, syscall.ENOSPC) {
+	} else if volume.IsOutOfSpace(err) {
 		return l.directory.removeFile(dropped.sequence, segmentSuffix)
 	}
 	return err

@@ -1,13 +1,11 @@
 package raftsnapshot
 
 import (
-	"errors"
-	"syscall"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -109,7 +107,7 @@ func (r *Receiver) Tick(view liveness.View) (isBusy bool) {
 }
 
 func (r *Receiver) finishStaging(err error) {
-	if errors.Is(err, syscall.ENOSPC) {
+	if volume.IsOutOfSpace(err) {
 		r.service.backoffs.recordFailure(r.partitionID, r.service.getTime())
 	}
 	if err != nil {

@@ -3,9 +3,12 @@
 package atomicfile
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
+
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // Write replaces the file at path durably.
@@ -19,7 +22,8 @@ func Write(path string, content []byte, mode os.FileMode) error {
 // WriteWith is Write for the content that writeContent writes to the new file.
 func WriteWith(path string, mode os.FileMode, writeContent func(*os.File) error) error {
 	directory := filepath.Dir(path)
-	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
+	// The mode is set at the creation, since some network file systems refuse chmod.
+	temporary, err := os.OpenFile(filepath.Join(directory, "."+filepath.Base(path)+"."+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
@@ -30,14 +34,5 @@ func WriteWith(path string, mode os.FileMode, writeContent func(*os.File) error)
 	if err := os.Rename(temporary.Name(), path); err != nil {
 		return err
 	}
-	return SyncDirectory(directory)
-}
-
-// SyncDirectory makes the entries of directory durable.
-func SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return volume.SyncDirectory(volume.FileSystem, directory)
 }
