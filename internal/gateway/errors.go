@@ -21,8 +21,9 @@ const (
 	// FailedKeyTrailer holds the key whose condition failed, or that was busy.
 	FailedKeyTrailer  = "handoffdb-key-bin"
 	retryAfterTrailer = "handoffdb-retry-after-ms"
-	// abortCauseTrailer is "failover" if repeating the statements of the transaction is likely to succeed.
-	abortCauseTrailer = "handoffdb-abort-cause"
+	// causeTrailer is "failover" if repeating the statements of the transaction is likely to
+	// succeed, and "disk-full" if a rerun is not. It never accompanies an unknown outcome.
+	causeTrailer = "handoffdb-cause"
 )
 
 // maxMessageBytes keeps the metadata of an error within the 8 KiB that gRPC libraries
@@ -87,11 +88,13 @@ func ClassifyError(err error) (codes.Code, metadata.MD) {
 	case errors.Is(err, client.ErrCommitted):
 		return codes.AlreadyExists, nil
 	case errors.As(err, new(*client.AbortedError)) && errors.Is(err, client.ErrContextLost):
-		return codes.Aborted, metadata.Pairs(abortCauseTrailer, "failover")
+		return codes.Aborted, metadata.Pairs(causeTrailer, "failover")
 	case errors.As(err, new(*client.AbortedError)), errors.Is(err, client.ErrSnapshotExpired):
 		return codes.Aborted, nil
 	case errors.As(err, &failed):
 		return codes.FailedPrecondition, metadata.Pairs(FailedKeyTrailer, string(failed.Key))
+	case errors.As(err, &overloaded) && unknown == nil && errors.Is(err, client.ErrDiskFull):
+		return codes.ResourceExhausted, metadata.Join(metadata.Pairs(causeTrailer, "disk-full"), newRetryTrailer(overloaded.RetryAfter))
 	case errors.As(err, &overloaded):
 		return codes.ResourceExhausted, newRetryTrailer(overloaded.RetryAfter)
 	case errors.As(err, new(*client.InvalidError)):

@@ -14,7 +14,7 @@ final class CallFailure extends Exception {
   private static final long serialVersionUID = 1;
   private static final String KEY_TRAILER = "handoffdb-key-bin";
   private static final String RETRY_AFTER_TRAILER = "handoffdb-retry-after-ms";
-  private static final String ABORT_CAUSE_TRAILER = "handoffdb-abort-cause";
+  private static final String CAUSE_TRAILER = "handoffdb-cause";
 
   private final Status.Code code;
   private final HashMap<String, ByteString> trailers;
@@ -44,7 +44,7 @@ final class CallFailure extends Exception {
       if (name.equals(KEY_TRAILER)) {
         var key = Metadata.Key.of(name, Metadata.BINARY_BYTE_MARSHALLER);
         trailers.put(name, ByteString.copyFrom(metadata.get(key)));
-      } else if (name.equals(RETRY_AFTER_TRAILER) || name.equals(ABORT_CAUSE_TRAILER)) {
+      } else if (name.equals(RETRY_AFTER_TRAILER) || name.equals(CAUSE_TRAILER)) {
         var key = Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
         trailers.put(name, ByteString.copyFromUtf8(metadata.get(key)));
       }
@@ -72,7 +72,11 @@ final class CallFailure extends Exception {
 
   boolean isFailover() {
     return code == Status.Code.ABORTED
-        && ByteString.copyFromUtf8("failover").equals(trailers.get(ABORT_CAUSE_TRAILER));
+        && ByteString.copyFromUtf8("failover").equals(trailers.get(CAUSE_TRAILER));
+  }
+
+  boolean isDiskFull() {
+    return ByteString.copyFromUtf8("disk-full").equals(trailers.get(CAUSE_TRAILER));
   }
 
   void setPrevious(CallFailure previous) {
@@ -84,6 +88,7 @@ final class CallFailure extends Exception {
     return switch (code) {
       case ABORTED, FAILED_PRECONDITION, INVALID_ARGUMENT -> true;
       case ALREADY_EXISTS, NOT_FOUND, PERMISSION_DENIED -> true;
+      case RESOURCE_EXHAUSTED -> isDiskFull();
       default -> false;
     };
   }
@@ -94,6 +99,7 @@ final class CallFailure extends Exception {
       case ABORTED, FAILED_PRECONDITION -> true;
       // A gateway with another release or configuration may have accepted an earlier copy.
       case INVALID_ARGUMENT, PERMISSION_DENIED -> previous == null;
+      case RESOURCE_EXHAUSTED -> isDiskFull();
       default -> false;
     };
   }

@@ -80,7 +80,7 @@ public final class HandoffClient implements AutoCloseable {
           endCause.addSuppressed(e);
           throw endCause;
         }
-        if (!(endCause instanceof RetryableException retryable)
+        if (!(endCause instanceof RetryableException retryable) || retryable.isDiskFull
             || !backoff.waitForNextAttempt(retryable.getRetryAfter())) {
           throw e;
         }

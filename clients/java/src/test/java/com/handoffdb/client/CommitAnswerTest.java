@@ -29,6 +29,7 @@ class CommitAnswerTest {
   private static final class ScriptedGateway extends GatewayGrpc.GatewayImplBase {
     final List<Call> commits = new CopyOnWriteArrayList<>();
     Status.Code secondCode;
+    String cause = "";
 
     @Override
     public StreamObserver<BatchRequest> batch(StreamObserver<BatchResponse> responses) {
@@ -59,6 +60,7 @@ class CommitAnswerTest {
           return;
         }
         result.setCode(commits.size() == 2 ? secondCode.value() : 0);
+        result.putTrailers("handoffdb-cause", copyFromUtf8(cause));
       }
       responses.onNext(BatchResponse.newBuilder().addResults(result).build());
     }
@@ -84,6 +86,22 @@ class CommitAnswerTest {
       } finally {
         servers.forEach(Server::shutdownNow);
       }
+    }
+  }
+
+  @Test
+  void fullDiskEndsReruns() throws IOException {
+    ScriptedGateway gateway = new ScriptedGateway();
+    gateway.secondCode = Status.Code.RESOURCE_EXHAUSTED;
+    gateway.cause = "disk-full";
+    Server server = startServer(gateway);
+    ClientConfig config = ClientConfig.forGateways(List.of("127.0.0.1:" + server.getPort()));
+    try (HandoffClient client = HandoffClient.connect(config)) {
+      assertThrows(
+          OverloadedException.class, () -> client.apply(Operation.add(copyFromUtf8("key"), 1)));
+      assertEquals(2, gateway.commits.size());
+    } finally {
+      server.shutdownNow();
     }
   }
 
