@@ -16,6 +16,11 @@ import (
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 )
 
+// cancelDelay lets a cancelled call release its locks. After a pause, a gateway reads stale calls
+// together with their cancellations. Such a call may lock a key before it learns that its
+// transaction has aborted, and that lock would otherwise remain for 2 seconds.
+const cancelDelay = 500 * time.Millisecond
+
 var errStopping = status.Error(codes.Unavailable, "the gateway is stopping")
 
 // batchStream runs the calls of one Batch stream, and coalesces their results.
@@ -34,6 +39,8 @@ type batchStream struct {
 	endErr error
 	// cancelByID has an entry for each running call.
 	cancelByID map[uint64]context.CancelFunc
+	// cancelTimers has one for each of those that the caller has cancelled.
+	cancelTimers map[uint64]*time.Timer
 }
 
 func (s *batchService) Batch(stream gatewayapi.Gateway_BatchServer) error {
@@ -46,7 +53,7 @@ func (s *batchService) Batch(stream gatewayapi.Gateway_BatchServer) error {
 	}
 	b := &batchStream{
 		service: s, stream: stream, connection: getConnection(stream.Context()),
-		completed: make(chan *batchedCall, maxStreamsPerConnection), cancelByID: map[uint64]context.CancelFunc{},
+		completed: make(chan *batchedCall, maxStreamsPerConnection), cancelByID: map[uint64]context.CancelFunc{}, cancelTimers: map[uint64]*time.Timer{},
 	}
 	defer context.AfterFunc(s.accepting, func() { b.endInput(errStopping) })()
 	go func() { b.endInput(b.receiveCalls()) }()
@@ -102,8 +109,8 @@ func newCallContext(ctx context.Context, timeoutMs uint32) (context.Context, con
 func (b *batchStream) cancelCall(id uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if cancel := b.cancelByID[id]; cancel != nil {
-		cancel()
+	if cancel := b.cancelByID[id]; cancel != nil && b.cancelTimers[id] == nil {
+		b.cancelTimers[id] = time.AfterFunc(cancelDelay, cancel)
 	}
 }
 
@@ -112,6 +119,10 @@ func (b *batchStream) completeCall(call *batchedCall) {
 	defer b.mutex.Unlock()
 	b.cancelByID[call.result.Id]()
 	delete(b.cancelByID, call.result.Id)
+	if timer := b.cancelTimers[call.result.Id]; timer != nil {
+		timer.Stop()
+		delete(b.cancelTimers, call.result.Id)
+	}
 	b.completed <- call
 	b.closeIfEndedLocked()
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -79,6 +80,16 @@ func TestBatchedCallsBeyondConnectionLimitWait(t *testing.T) {
 	waiting.requireResults(10, codes.NotFound)
 	_, err := waiting.Recv()
 	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestCancelledCallHasTimeToReleaseItsLocks(t *testing.T) {
+	g := startBlockedGateway(t)
+	batch, request := g.openBatch(g.dialGateway()), newGetCalls(1)
+	request.CancelledIds = []uint64{0, 0, 1}
+	startTime := time.Now()
+	require.NoError(t, batch.Send(request))
+	batch.requireResults(1, codes.Canceled)
+	require.GreaterOrEqual(t, time.Since(startTime), cancelDelay)
 }
 
 func TestIdleBatchStreamsReserveNoMemory(t *testing.T) {
