@@ -267,6 +267,7 @@ func TestDiagnosisNamesOverloadedNodes(t *testing.T) {
 	t.Parallel()
 	for _, clientCount := range []int{1, 10} {
 		t.Run(fmt.Sprintf("%d clients", clientCount), func(t *testing.T) {
+			t.Parallel()
 			runOverloadScript(t, paymentKinds[0], clientCount, func(s *overloadScript) {
 				capacity := s.measureCapacity()
 				s.SleepFor(5 * time.Second)

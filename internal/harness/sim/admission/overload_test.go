@@ -54,7 +54,6 @@ func runOverloadScript(t *testing.T, kind paymentKind, clientCount int, body fun
 }
 
 func runConfiguredOverloadScript(t *testing.T, config sim.ClusterConfig, kind paymentKind, clientCount int, body func(*overloadScript)) {
-	t.Parallel()
 	config.Settings.MinPermitCount = 16
 	actual := sim.RunScenario(*sim.FirstSeed, sim.GetTraceWriter(), func(c *sim.Cluster) {
 		c.StartNodes(config)
@@ -199,6 +198,7 @@ func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
 						// Only this kind fills the write buffer, whose flush alone exceeds recoveredLatency.
 						config.Settings.WriteBufferBytes *= overloadSlowdown
 					}
+					t.Parallel()
 					runConfiguredOverloadScript(t, config, kind, clientCount, func(s *overloadScript) {
 						capacity := s.measureCapacity()
 						startTime := s.Now
