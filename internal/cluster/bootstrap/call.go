@@ -4,6 +4,14 @@
 // cluster by itself. It runs a Waiter, which ends in one of two ways: Initialize founds a
 // new cluster with it, or it finds a member of an existing one and joins without replicas.
 //
+// Initialize collects a random, durable ticket from each empty founder, and sends them a record
+// with all tickets and a new identity. The founding takes effect when the founder with the lowest
+// ID stores it; the others fetch it if the command ends early.
+//
+// A data directory of format version 1 has a random lineage instead of an identity. The controller
+// commits a new identity together with the members' lineages, and only a directory with one of
+// those adopts it.
+//
 // Invariant: founding replicas are created only on a disk whose ticket is in the cluster's
 // record. Tickets are collected before any founder has data and are lost with the disk,
 // so a node that was wiped later never appears to hold the empty state of a partition.

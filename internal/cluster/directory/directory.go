@@ -1,6 +1,10 @@
 // Package directory is a node's cache of all partition descriptors and node
 // addresses. Entries merge by generation, so nodes can exchange them in any
 // order. A Directory is safe for concurrent use, and its results are immutable.
+//
+// A descriptor is part of its partition's replicated state, and copies spread by gossip: a
+// ping carries a hash of the sender's directory, and the receiver pulls what has changed. Any
+// node therefore answers route lookups. Leaders are not gossiped; clients ask the nodes for them.
 package directory
 
 import (
