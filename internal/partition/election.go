@@ -65,8 +65,7 @@ func (r *replica) checkCandidate(request consensus.Message) bool {
 		}
 		return false
 	}
-	position := request.GetCandidatePosition()
-	if r.rejoin.IsBelowFloor(position) {
+	if r.rejoin.IsBelowFloor(request.GetCandidatePosition()) {
 		w.metrics.Increment(metrics.VotesWithheld)
 		return false
 	}

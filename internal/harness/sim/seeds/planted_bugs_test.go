@@ -101,7 +101,7 @@ var plantedBugs = []plantedBug{
 		"if !areDecided { m.logOutcome(c, newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, c.GetAwaitedLock().Key))",
 	}}},
 	{"voting from an old disk", "partition/election.go", []replacement{{
-		"if r.rejoin.IsBelowFloor(position) {",
+		"if r.rejoin.IsBelowFloor(request.GetCandidatePosition()) {",
 		"if false {",
 	}}},
 }
