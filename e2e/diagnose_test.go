@@ -148,7 +148,7 @@ func TestDiagnoseNeedsRoleThatListsTransactions(t *testing.T) {
 	c.attachToCluster()
 	c.requireCommandFailure(`certificate has role "application"`, "diagnose", "--certs-dir", filepath.Join(c.Directory, "certs", "application"))
 	c.begin(c.store, rows{"alice": "1"})
-	directory, _ := c.issueReaderCertificate()
+	directory, _ := c.issueCertificate("--role", "reader")
 	c.waitUntil("a reader sees the idle holder with its certificate", func() bool {
 		holders := runJSONCommand[diagnosisResult](c, "diagnose", "--certs-dir", directory).Holders
 		return len(holders) == 1 && strings.HasSuffix(holders[0].Client, ")")

@@ -15,20 +15,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
-	"github.com/handoffdb/handoffdb/internal/security"
 )
-
-// issueReaderCertificate returns the directory of a new certificate, and its content.
-func (c *testCluster) issueReaderCertificate() (directory string, config *tls.Config) {
-	directory = filepath.Join(c.t.TempDir(), "reader")
-	command := c.newCommand()
-	command.Args = []string{command.Path, "cert", "client", "--role", "reader", "--dir", directory, "--ca-dir", filepath.Join(c.Directory, "certs", "ca")}
-	c.requireSuccess(command.Run())
-	config, err := security.LoadConfig(directory)
-	c.requireSuccess(err)
-	return directory, config
-}
 
 func (c *testCluster) dialSecureGateway(config *tls.Config) *grpc.ClientConn {
 	conn, err := grpc.NewClient(c.Nodes[0].GatewayAddress, grpc.WithTransportCredentials(credentials.NewTLS(config)))
@@ -46,13 +33,11 @@ func (c *testCluster) getSecureStatusCode(config *tls.Config, path string) int {
 }
 
 func TestReaderReadsButChangesNothing(t *testing.T) {
-	t.Parallel()
-	c := startLocalCluster(t.Context(), t, testTimeout, localcluster.Options{SplitKeys: []string{"m"}, TLS: true})
-	c.attachToCluster()
+	c := startSecureCluster(t)
 	c.commitRows(rows{"alice": "1", "zoe": "2"})
 	open := c.begin(c.store, rows{"bob": "3"})
 	openID := open.ID()
-	directory, config := c.issueReaderCertificate()
+	directory, config := c.issueCertificate("--role", "reader")
 	alice, zoe := []byte("alice"), []byte("zoe")
 
 	reader, err := client.Connect(c.ctx, client.Config{Endpoints: c.GetEndpoints(), TLS: config})

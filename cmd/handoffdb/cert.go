@@ -41,13 +41,13 @@ func init() {
 	}
 	command := &cobra.Command{
 		Use:   "cert",
-		Short: "Create certificates for mutual TLS",
+		Short: "Create and revoke certificates for mutual TLS",
 		Example: `  handoffdb cert ca --dir ca
   handoffdb cert node --ca-dir ca --dir node1 --hosts db1.example.com
   handoffdb cert client --ca-dir ca --dir operator --role admin`,
 	}
 	addOutputFlag(command)
-	command.AddCommand(authorityCommand, nodeCommand, clientCommand)
+	command.AddCommand(authorityCommand, nodeCommand, clientCommand, newRevokeCommand())
 	rootCommand.AddCommand(command)
 }
 

@@ -89,6 +89,9 @@ type localAddress struct {
 
 func (c *connection) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
 
+// GetContext tells the callbacks of Config.TLS when the connection is closed.
+func (c *connection) GetContext() context.Context { return c.ctx }
+
 func (c *connection) Read(data []byte) (int, error) {
 	byteCount, err := c.Conn.Read(data)
 	c.readBytes.Add(int64(byteCount))

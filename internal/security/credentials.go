@@ -7,12 +7,13 @@
 package security
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
 	"path/filepath"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -20,6 +21,7 @@ import (
 const (
 	authorityFile    = "ca.crt"
 	authorityKeyFile = "ca.key"
+	revocationFile   = "ca.crl"
 	certificateFile  = "tls.crt"
 	keyFile          = "tls.key"
 )
@@ -27,64 +29,98 @@ const (
 // LoadConfig reads a certificate directory. The result serves both to dial and
 // to accept, and verifies the other end in either case.
 func LoadConfig(directory string) (*tls.Config, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
+	config, _, err := loadDirectory(directory)
+	return config, err
+}
+
+func loadDirectory(directory string) (*tls.Config, []*x509.Certificate, error) {
+	certificate, err := loadKeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
 	if err != nil {
-		return nil, fmt.Errorf("load certificate from %s: %w", directory, err)
+		return nil, nil, fmt.Errorf("load certificate from %s: %w", directory, err)
 	}
-	authorityPath := filepath.Join(directory, authorityFile)
-	encoded, _, err := readAuthorities(authorityPath)
+	_, authorities, err := readCertificates(filepath.Join(directory, authorityFile))
 	if err != nil {
-		return nil, err
+		return nil, nil, fmt.Errorf("load certificate authority: %w", err)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(encoded) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", authorityPath)
+	pool := x509.NewCertPool()
+	for _, authority := range authorities {
+		pool.AddCert(authority)
 	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{certificate},
-		RootCAs:      authorities,
-		ClientCAs:    authorities,
+		RootCAs:      pool,
+		ClientCAs:    pool,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		// Connections are long-lived, and each record costs a system call.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}, nil
+	}, authorities, nil
 }
 
 // NodeCredentials are the reloadable credentials of a node.
 type NodeCredentials struct {
 	directory, host string
-	config          atomic.Pointer[tls.Config]
-	expiry          atomic.Pointer[time.Time]
+	current         atomic.Pointer[loadedCredentials]
+
+	mutex sync.Mutex
+	// expiries holds the time at which each watched connection needs another check.
+	expiries map[*watchedConnection]time.Time
+}
+
+// loadedCredentials is the immutable result of reading a node's certificate directory.
+type loadedCredentials struct {
+	config      *tls.Config
+	expiry      time.Time
+	authorities []*x509.Certificate
+	isRevoked   map[certificateID]bool
 }
 
 // LoadNodeCredentials reads the certificate directory of the node that others
 // reach at host.
 func LoadNodeCredentials(directory, host string) (*NodeCredentials, error) {
-	credentials := &NodeCredentials{directory: directory, host: host}
+	credentials := &NodeCredentials{directory: directory, host: host, expiries: map[*watchedConnection]time.Time{}}
 	return credentials, credentials.Reload()
 }
 
-// Reload reads the directory again, for use by new connections. If other nodes
-// would refuse its certificate, the previous credentials stay in use.
-func (c *NodeCredentials) Reload() error {
-	config, err := LoadConfig(c.directory)
-	if err != nil {
+// Reload reads the directory again, and ends the watched connections that it no longer trusts.
+// If other nodes would refuse its certificate, the previous credentials stay in use.
+func (c *NodeCredentials) Reload() (err error) {
+	loaded := &loadedCredentials{}
+	if loaded.config, loaded.authorities, err = loadDirectory(c.directory); err != nil {
 		return err
 	}
-	expiry, err := verifyNodeCertificate(config, c.host)
-	if err != nil {
+	if loaded.isRevoked, err = loadRevokedIDs(c.directory, loaded.authorities); err != nil {
+		return err
+	}
+	if loaded.expiry, err = loaded.verifyNodeCertificate(c.host); err != nil {
 		return fmt.Errorf("%s: %w", filepath.Join(c.directory, certificateFile), err)
 	}
-	c.config.Store(config)
-	c.expiry.Store(&expiry)
+	loaded.config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := c.checkConnection(&state); err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+		}
+		return nil
+	}
+	c.current.Store(loaded)
+	c.endInvalidConnections(func(time.Time) bool { return true })
 	return nil
+}
+
+func (c *NodeCredentials) checkConnection(state *tls.ConnectionState) error {
+	_, err := c.current.Load().checkChains(state.VerifiedChains, time.Now())
+	return err
+}
+
+// AuthorizeConnection is the function of that name, and also refuses a revoked certificate.
+func (c *NodeCredentials) AuthorizeConnection(state *tls.ConnectionState, isPeer bool) error {
+	return cmp.Or(c.checkConnection(state), AuthorizeConnection(state, isPeer))
 }
 
 // verifyNodeCertificate returns when the last chain from the certificate to a trusted
 // authority expires.
-func verifyNodeCertificate(config *tls.Config, host string) (expiry time.Time, err error) {
+func (l *loadedCredentials) verifyNodeCertificate(host string) (expiry time.Time, err error) {
+	config := l.config
 	certificate := config.Certificates[0]
 	if role := getCertificateRole(certificate.Leaf); role != RoleNode {
 		return expiry, fmt.Errorf("certificate has role %q, expected %q", role, RoleNode)
@@ -106,22 +142,35 @@ func verifyNodeCertificate(config *tls.Config, host string) (expiry time.Time, e
 		}
 	}
 	for _, chain := range chains {
-		if first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expiry) {
-			expiry = first.NotAfter
+		if err = l.checkChain(chain, time.Now()); err == nil && getChainExpiry(chain).After(expiry) {
+			expiry = getChainExpiry(chain)
 		}
+	}
+	if expiry.IsZero() {
+		return expiry, err
 	}
 	return expiry, nil
 }
 
-// GetConfig returns the current configuration, which must not be modified.
-func (c *NodeCredentials) GetConfig() *tls.Config { return c.config.Load() }
+// GetConfig returns the current configuration of a dialer, which must not be modified.
+func (c *NodeCredentials) GetConfig() *tls.Config { return c.current.Load().config }
 
 // GetExpiry returns when the current certificate, or an authority above it, expires.
-func (c *NodeCredentials) GetExpiry() time.Time { return *c.expiry.Load() }
+func (c *NodeCredentials) GetExpiry() time.Time { return c.current.Load().expiry }
 
-// NewListenerConfig returns a configuration that follows reloads.
-func (c *NodeCredentials) NewListenerConfig() *tls.Config {
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.GetConfig(), nil }}
+// GetRevokedCount returns the number of certificates in the current revocation lists.
+func (c *NodeCredentials) GetRevokedCount() int { return len(c.current.Load().isRevoked) }
+
+// NewListenerConfig returns a configuration that follows reloads. The listener must call AuthorizeConnection:
+// in verify, or after the handshake if verify is nil, when it can tell the dialer the reason for a refusal.
+func (c *NodeCredentials) NewListenerConfig(verify func(net.Conn, *tls.ConnectionState) error) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config, conn := c.GetConfig().Clone(), hello.Conn
+		if config.VerifyConnection = nil; verify != nil {
+			config.VerifyConnection = func(state tls.ConnectionState) error { return verify(conn, &state) }
+		}
+		return config, nil
+	}}
 }
 
 // RequireLoopback fails unless only this machine can reach address.

@@ -46,7 +46,7 @@ func CreateAuthority(options Options) error {
 	if err != nil {
 		return err
 	}
-	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign|x509.KeyUsageCRLSign
 	certificate, key, err := generateCertificate(template, nil, nil)
 	if err != nil {
 		return err
@@ -71,15 +71,11 @@ func CreateCertificate(authorityDirectory string, role Role, hosts []string, opt
 			return err
 		}
 	}
-	authorityPath := filepath.Join(authorityDirectory, authorityFile)
-	authority, err := tls.LoadX509KeyPair(authorityPath, filepath.Join(authorityDirectory, authorityKeyFile))
+	authority, err := loadAuthority(authorityDirectory)
 	if err != nil {
-		return fmt.Errorf("load certificate authority from %s: %w", authorityDirectory, err)
+		return err
 	}
-	if expiry := authority.Leaf.NotAfter; time.Now().After(expiry) {
-		return fmt.Errorf("certificate authority %s expired at %s, expected a valid one", authorityPath, expiry.Format(time.RFC3339))
-	}
-	trusted, err := mergeAuthorities(filepath.Join(options.Directory, authorityFile), authorityPath)
+	trusted, err := mergeAuthorities(filepath.Join(options.Directory, authorityFile), filepath.Join(authorityDirectory, authorityFile))
 	if err != nil {
 		return err
 	}
@@ -88,6 +84,19 @@ func CreateCertificate(authorityDirectory string, role Role, hosts []string, opt
 		return err
 	}
 	return options.writeFiles(file{keyFile, key, 0o600}, file{certificateFile, certificate, 0o644}, file{authorityFile, trusted, 0o644})
+}
+
+// loadAuthority returns the certificate and key with which the authority in directory signs.
+func loadAuthority(directory string) (tls.Certificate, error) {
+	path := filepath.Join(directory, authorityFile)
+	authority, err := loadKeyPair(path, filepath.Join(directory, authorityKeyFile))
+	if err != nil {
+		return authority, fmt.Errorf("load certificate authority from %s: %w", directory, err)
+	}
+	if expiry := authority.Leaf.NotAfter; time.Now().After(expiry) {
+		return authority, fmt.Errorf("certificate authority %s expired at %s, expected a valid one", path, expiry.Format(time.RFC3339))
+	}
+	return authority, nil
 }
 
 func addHosts(template *x509.Certificate, hosts []string) error {
@@ -136,7 +145,7 @@ func generateCertificate(template, issuer *x509.Certificate, issuerKey crypto.Pr
 	if key, err = x509.MarshalPKCS8PrivateKey(privateKey); err != nil {
 		return nil, nil, err
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), nil
 }
 

@@ -43,6 +43,9 @@ func (s *Server) listen(address *net.TCPAddr) error {
 // acceptConnection serves tcp, which counts as limited until it has ended or proved to be a peer's.
 func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
 	conn, err := s.acceptor.Accept(context.Background(), tcp)
+	if err == nil {
+		err = s.watchConnection(limited, conn.GetTLSState())
+	}
 	if err != nil {
 		limited.Close()
 		if !isDisconnect(err) {

@@ -2,13 +2,11 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/gateway"
-	"github.com/handoffdb/handoffdb/internal/security"
 )
 
 // gatewayGracePeriod is how long a stopping node lets gateway calls finish.
@@ -22,7 +20,7 @@ func (s *Server) listenGateway(address *net.TCPAddr) error {
 	config := gateway.Config{NodeID: s.config.Node.Node.Id, GetClient: s.gatewayClient.get, IsServing: s.isGatewayServing}
 	config.GetRoute = func(partitionID uint64) *api.Route { return s.node.GetRoute(partitionID) }
 	if s.credentials != nil {
-		config.TLS = &tls.Config{GetConfigForClient: s.getGatewayTLSConfig}
+		config.TLS = s.newClientListenerConfig()
 	}
 	s.gateway = gateway.NewServer(config)
 	go func() {
@@ -41,11 +39,4 @@ func (s *Server) isGatewayServing() bool {
 	}
 	_, err = s.gatewayClient.get(context.Background())
 	return err == nil
-}
-
-// getGatewayTLSConfig admits the roles that the node's own port admits as clients.
-func (s *Server) getGatewayTLSConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
-	config := s.credentials.GetConfig().Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error { return security.AuthorizeConnection(&state, false) }
-	return config, nil
 }

@@ -49,7 +49,7 @@ func (s *Server) listenHTTP(address *net.TCPAddr) error {
 	}
 	listener = s.limits.connections.WrapListener(listener)
 	if s.credentials != nil {
-		listener = tls.NewListener(listener, s.credentials.NewListenerConfig())
+		listener = tls.NewListener(listener, s.newClientListenerConfig())
 	}
 	server := &http.Server{
 		Handler:           s.newHTTPHandler(),

@@ -204,7 +204,7 @@ func TestApplicationWritesRowsButCannotAdminister(t *testing.T) {
 	}
 }
 
-func TestReloadAppliesToNewConnections(t *testing.T) {
+func TestReloadAppliesToAllConnections(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{NodeCount: 1, TLS: true})
 	node, previous := cluster.Nodes[0], cluster.GetClientConfig().TLS
 	established, err := transport.Dial(t.Context(), node.Address, transport.DialOptions{TLS: previous})
@@ -229,9 +229,7 @@ func TestReloadAppliesToNewConnections(t *testing.T) {
 	if isClientAccepted(t, node, previous) || isHTTPAccepted(node, previous) || isGatewayAccepted(t, node, previous) {
 		t.Error("a certificate of the removed authority is accepted")
 	}
-	if response := exchangeRequest(t, established, newStatusRequest()); response.NodeStatus == nil {
-		t.Errorf("established connection received %v, expected a status", response)
-	}
+	require.Error(t, established.Receive(&api.Response{}), "the connection of the removed authority stays open")
 }
 
 func TestControllerUsesReloadedCertificate(t *testing.T) {

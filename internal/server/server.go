@@ -167,41 +167,6 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) loadCredentials() error {
-	if s.config.CertificateDirectory == "" {
-		return nil
-	}
-	host, _, err := net.SplitHostPort(s.config.Node.Node.Address)
-	if err != nil {
-		return err
-	}
-	if s.credentials, err = security.LoadNodeCredentials(s.config.CertificateDirectory, host); err != nil {
-		return err
-	}
-	s.acceptor.TLS, s.acceptor.Authorize = s.credentials.NewListenerConfig(), security.AuthorizeConnection
-	s.logger.Info("loaded certificates", "expiry", s.credentials.GetExpiry())
-	return nil
-}
-
-// reloadCredentials reads the certificate directory again, for new connections,
-// and logs the result.
-func (s *Server) reloadCredentials() {
-	if s.credentials == nil {
-		s.logger.Warn("nothing to reload: the node runs without TLS")
-	} else if err := s.credentials.Reload(); err != nil {
-		s.logger.Error("reload failed; the previous certificates stay in use", "error", err)
-	} else {
-		s.gatewayClient.retire()
-		s.consoleAdmin.retire()
-		s.gate.metadata.retire()
-		select {
-		case s.reloads <- struct{}{}:
-		default:
-		}
-		s.logger.Info("reloaded certificates", "expiry", s.credentials.GetExpiry())
-	}
-}
-
 // resolveAddress resolves an address to listen on, if the node may do so.
 func (s *Server) resolveAddress(address string) (*net.TCPAddr, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
@@ -263,10 +228,14 @@ func (s *Server) startNetwork(table *processepoch.Table) error {
 		return err
 	}
 	local.Epoch = process.Epoch
-	s.network = transport.NewNetwork(transport.NetworkOptions{
+	options := transport.NetworkOptions{
 		Local: *local, Epochs: table, Gate: s.gate, HandleConflict: s.handleConflict,
 		GetTLS: s.getTLSConfig, AddressOverrides: s.config.PeerAddresses, Logger: s.logger,
-	})
+	}
+	if s.credentials != nil {
+		options.WatchConnection = s.credentials.WatchConnection
+	}
+	s.network = transport.NewNetwork(options)
 	s.acceptor.Gate, s.acceptor.Admit = s.gate, s.network.AdmitPeer
 	return nil
 }

@@ -196,6 +196,11 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	} else if err != nil {
 		return cmp.Or(context.Cause(dialContext), err)
 	}
+	watchContext, stopWatching := context.WithCancel(l.network.ctx)
+	defer stopWatching()
+	if err := l.watchCertificate(watchContext, session, conn); err != nil {
+		conn.abort(&RefusedError{Reason: err.Error()})
+	}
 	l.network.wasAdmitted.Store(true)
 	l.mutex.Lock()
 	if l.conn == conn {

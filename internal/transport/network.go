@@ -39,6 +39,8 @@ type NetworkOptions struct {
 	HandleConflict func(peerID uint64, conflict *processepoch.Conflict, wasAdmitted bool)
 	// GetTLS, if set, returns the configuration for each new connection.
 	GetTLS func() *tls.Config
+	// WatchConnection, if set, may refuse a dialed connection, or call end until ctx ends. It requires GetTLS.
+	WatchConnection func(ctx context.Context, state *tls.ConnectionState, end func(cause error)) error
 	// AddressOverrides take precedence over SetAddress, by node ID.
 	AddressOverrides map[uint64]string
 	// IdleTimeout defaults to one minute.

@@ -110,6 +110,9 @@ type Conn struct {
 	isStalled    atomic.Pointer[func() bool]
 }
 
+// GetContext returns c.Context.
+func (c *Conn) GetContext() context.Context { return c.Context }
+
 // RecordActivity marks the connection as in use. Read calls it.
 func (c *Conn) RecordActivity() { c.activityTime.Store(c.limiter.acceptCount.Load()) }
 
