@@ -103,7 +103,7 @@ const (
 	ErrorCode_ERROR_CODE_REFUSED ErrorCode = 6
 	// The snapshot's pin has expired or was released.
 	ErrorCode_ERROR_CODE_SNAPSHOT_EXPIRED ErrorCode = 7
-	// The connection's role does not permit the request.
+	// The connection's certificate does not permit the request.
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 8
 )
 
@@ -1090,8 +1090,10 @@ type Response struct {
 	ExpiryBound *ExpiryBound `protobuf:"bytes,140,opt,name=expiry_bound,json=expiryBound,proto3" json:"expiry_bound,omitempty"`
 	// With a lost outcome: this copy was not executed, because its TransactionHeader.loss_count is stale.
 	HasStaleLossCount bool `protobuf:"varint,200,opt,name=has_stale_loss_count,json=hasStaleLossCount,proto3" json:"has_stale_loss_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With routes or PERMISSION_DENIED: the OwnerTag that the transaction IDs of this connection must have, if any.
+	OwnerTag      uint32 `protobuf:"varint,280,opt,name=owner_tag,json=ownerTag,proto3" json:"owner_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1311,6 +1313,13 @@ func (x *Response) GetHasStaleLossCount() bool {
 		return x.HasStaleLossCount
 	}
 	return false
+}
+
+func (x *Response) GetOwnerTag() uint32 {
+	if x != nil {
+		return x.OwnerTag
+	}
+	return 0
 }
 
 // Lets a client choose IDs that are not expired, after a clock that was ahead has been corrected.
@@ -3695,7 +3704,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0e\"\xdf\t\n" +
+	"\x04bodyJ\x04\b\r\x10\x0e\"\xfd\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3728,7 +3737,8 @@ const file_client_proto_rawDesc = "" +
 	"sourceTags\x123\n" +
 	"\x15unknown_partition_ids\x18\xab\x01 \x03(\x04R\x13unknownPartitionIds\x12:\n" +
 	"\fexpiry_bound\x18\x8c\x01 \x01(\v2\x16.handoffdb.ExpiryBoundR\vexpiryBound\x120\n" +
-	"\x14has_stale_loss_count\x18\xc8\x01 \x01(\bR\x11hasStaleLossCount\"J\n" +
+	"\x14has_stale_loss_count\x18\xc8\x01 \x01(\bR\x11hasStaleLossCount\x12\x1c\n" +
+	"\towner_tag\x18\x98\x02 \x01(\rR\bownerTag\"J\n" +
 	"\vExpiryBound\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\x12\x1d\n" +
 	"\n" +

@@ -934,6 +934,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwnerTag != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnerTag))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasStaleLossCount {
 		i--
 		if m.HasStaleLossCount {
@@ -3902,6 +3909,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.HasStaleLossCount {
 		n += 3
+	}
+	if m.OwnerTag != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnerTag))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7100,6 +7110,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStaleLossCount = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnerTag", wireType)
+			}
+			m.OwnerTag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnerTag |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14455,6 +14484,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasStaleLossCount = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnerTag", wireType)
+			}
+			m.OwnerTag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnerTag |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

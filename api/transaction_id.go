@@ -10,7 +10,7 @@ import (
 const TransactionIDBytes = 24
 
 // TransactionID identifies one attempt of a transaction. It holds the start
-// time, a random number and the home partition, big-endian, so IDs sort by age.
+// time, a random number, an OwnerTag and the home partition, big-endian, so IDs sort by age.
 type TransactionID [TransactionIDBytes]byte
 
 // NewTransactionID builds an ID. startTime is in Unix nanoseconds.
@@ -35,6 +35,8 @@ func ParseTransactionID(text string) (TransactionID, error) {
 func (id TransactionID) StartTime() int64 { return int64(binary.BigEndian.Uint64(id[0:])) }
 
 // HomePartitionID returns the partition that answers status queries.
-func (id TransactionID) HomePartitionID() uint64 { return binary.BigEndian.Uint64(id[16:]) }
+func (id TransactionID) HomePartitionID() uint64 {
+	return binary.BigEndian.Uint64(id[16:]) & MaxPartitionID
+}
 
 func (id TransactionID) String() string { return hex.EncodeToString(id[:]) }

@@ -128,6 +128,7 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 		tag := t.client.getTransactionTag().DeriveForUnsafeRecovery(t.client.router.GetUnsafeRecoveryCount(ctx, span.Id))
 		t.hasUnsafeRecoveryTag, t.hasLossCounts = tag != 0, true
 		t.id = tag.Mark(api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id))
+		t.id = t.client.router.GetOwnerTag().Mark(t.id)
 	}
 	p := &participant{span: span, lossCount: t.client.router.GetLossCount(ctx, span)}
 	t.participants = append(t.participants, p)

@@ -177,9 +177,7 @@ func TestRenewalBeforeExpiryFailsNoPayment(t *testing.T) {
 	certificate.Store(&config.Certificates[0])
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate.Load(), nil }
 	endTime := c.renewNodeCertificate("6s", c.Nodes...).NotAfter.Add(2 * time.Second)
-	application, err := client.Connect(c.ctx, client.Config{Endpoints: c.GetEndpoints(), TLS: config})
-	c.requireSuccess(err)
-	defer application.Close()
+	application := c.connectWithCertificate(config)
 	target := gateway.NewGatewayClient(c.dialSecureGateway(c.GetClientConfig().TLS))
 	paymentCount := 0
 	payments := startTask(func() error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,11 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/handoffdb/handoffdb/internal/security"
+	"github.com/handoffdb/handoffdb/internal/util/keytext"
 )
 
 func init() {
 	var authorityDirectory, role string
-	var hosts []string
+	var hosts, readPrefixes, writePrefixes []string
 
 	authorityCommand := newCertificateCommand("ca", "Create a certificate authority: ca.crt and ca.key",
 		security.DefaultAuthorityLifetime, security.CreateAuthority)
@@ -31,9 +33,19 @@ func init() {
 			if !slices.Contains(security.ClientRoles, security.Role(role)) {
 				return fmt.Errorf("--role is %q, expected one of %q", role, security.ClientRoles)
 			}
+			if len(readPrefixes)+len(writePrefixes) > 0 {
+				readable, readErr := parsePrefixes("--read-prefix", readPrefixes)
+				writable, writeErr := parsePrefixes("--write-prefix", writePrefixes)
+				if err := cmp.Or(readErr, writeErr); err != nil {
+					return err
+				}
+				options.Prefixes = &security.Prefixes{Read: readable, Write: writable}
+			}
 			return security.CreateCertificate(authorityDirectory, security.Role(role), nil, options)
 		})
 	clientCommand.Flags().StringVar(&role, "role", string(security.RoleApplication), "application, reader or admin")
+	clientCommand.Flags().StringArrayVar(&readPrefixes, "read-prefix", nil, "restrict the certificate, and let it read the keys with this `prefix`; repeatable, requires --name")
+	clientCommand.Flags().StringArrayVar(&writePrefixes, "write-prefix", nil, "restrict the certificate, and let it write the keys with this `prefix`; repeatable, requires --name")
 
 	for _, signed := range []*cobra.Command{nodeCommand, clientCommand} {
 		signed.Flags().StringVar(&authorityDirectory, "ca-dir", "", "`directory` created by \"cert ca\"")
@@ -49,6 +61,21 @@ func init() {
 	addOutputFlag(command)
 	command.AddCommand(authorityCommand, nodeCommand, clientCommand, newRevokeCommand())
 	rootCommand.AddCommand(command)
+}
+
+// parsePrefixes refuses an empty argument, so that an unset shell variable does not grant all keys.
+func parsePrefixes(flag string, texts []string) (prefixes [][]byte, err error) {
+	for _, text := range texts {
+		if text == "" {
+			return nil, fmt.Errorf(`%s is empty, expected a prefix, or '""' for all keys`, flag)
+		}
+		prefix, err := keytext.Parse(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", flag, err)
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
 }
 
 func newCertificateCommand(name, summary string, lifetime time.Duration, create func(security.Options) error) *cobra.Command {

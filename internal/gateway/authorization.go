@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -13,31 +15,82 @@ import (
 	"google.golang.org/grpc/status"
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/security"
 )
 
-func authorizeUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := authorizeCall(getCallerRole(ctx), info.FullMethod, request); err != nil {
-		return nil, err
+func (c Config) authorizeUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	caller := getCaller(ctx)
+	if err := cmp.Or(authorizeCall(caller.Role, info.FullMethod, request), authorizeScope(caller, request)); err != nil {
+		return nil, c.denyCall(ctx, info.FullMethod, err)
 	}
-	return handler(ctx, request)
+	response, err := handler(ctx, request)
+	if begun, isBegin := response.(*gatewayapi.BeginResponse); isBegin && err == nil && caller.IsRestricted() {
+		var id client.TransactionID
+		id, begun.Token, err = client.Token(begun.Token).AssignOwner(caller.OwnerTag)
+		begun.TransactionId = id.String()
+	}
+	return response, err
 }
 
-func authorizeStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if err := authorizeCall(getCallerRole(stream.Context()), info.FullMethod, nil); err != nil {
-		return err
+func (c Config) authorizeStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	ctx := stream.Context()
+	caller := getCaller(ctx)
+	if err := authorizeCall(caller.Role, info.FullMethod, nil); err != nil {
+		return c.denyCall(ctx, info.FullMethod, err)
+	}
+	if caller.IsRestricted() {
+		stream = restrictedStream{stream, context.WithValue(ctx, requestAuthorizerKey{}, func(request any) error {
+			if err := authorizeScope(caller, request); err != nil {
+				return c.denyCall(ctx, info.FullMethod, err)
+			}
+			return nil
+		})}
 	}
 	return handler(service, stream)
 }
 
-// getCallerRole returns "" unless the call has arrived over TLS.
-func getCallerRole(ctx context.Context) security.Role {
-	if caller, isKnown := peer.FromContext(ctx); isKnown {
-		if info, hasTLS := caller.AuthInfo.(credentials.TLSInfo); hasTLS {
-			return security.GetRole(&info.State)
-		}
+type requestAuthorizerKey struct{}
+
+// restrictedStream carries the check of authorizeStreamRequest in its context.
+type restrictedStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s restrictedStream) Context() context.Context { return s.ctx }
+
+// authorizeStreamRequest must be called by a stream's handler for each request that names keys.
+// An interceptor sees that request only before it is decoded.
+func authorizeStreamRequest(ctx context.Context, request any) error {
+	if authorize, isRestricted := ctx.Value(requestAuthorizerKey{}).(func(any) error); isRestricted {
+		return authorize(request)
 	}
-	return ""
+	return nil
+}
+
+func authorizeScope(caller *security.Caller, request any) error {
+	if !caller.IsRestricted() {
+		return nil
+	}
+	return caller.AuthorizeScope(func(visitor requests.ScopeVisitor) bool { return visitCallScope(request, visitor) })
+}
+
+func (c Config) denyCall(ctx context.Context, method string, reason error) error {
+	c.RecordDenial(getCaller(ctx), getConnection(ctx).RemoteAddr().String(), method, reason)
+	return status.Error(codes.PermissionDenied, reason.Error())
+}
+
+// getCaller requires a call that has arrived over TLS. It parses the certificate once per connection.
+func getCaller(ctx context.Context) *security.Caller {
+	cached := &getConnection(ctx).caller
+	if cached.Load() == nil {
+		remote, _ := peer.FromContext(ctx)
+		state := remote.AuthInfo.(credentials.TLSInfo).State
+		cached.Store(security.GetCaller(&state))
+	}
+	return cached.Load()
 }
 
 // authorizeCall limits a reader to a list of methods, so a new method is denied to it
@@ -51,7 +104,7 @@ func authorizeCall(role security.Role, method string, request any) error {
 			return nil
 		}
 	}
-	return status.Errorf(codes.PermissionDenied, "certificate has role %q, but this call of %s requires %q", role, method, security.RoleApplication)
+	return fmt.Errorf("certificate has role %q, but this call of %s requires %q", role, method, security.RoleApplication)
 }
 
 func isReadOnlyCall(method string, request any) bool {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/peer"
 
+	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
 	"github.com/handoffdb/handoffdb/internal/util/quota"
@@ -76,6 +77,8 @@ type connection struct {
 	socketProgress socketProgress
 	// responseCount numbers the responses and pages in the order of their encoding.
 	responseCount atomic.Uint64
+	// caller is set by the first call over TLS.
+	caller atomic.Pointer[security.Caller]
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc

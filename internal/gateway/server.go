@@ -2,8 +2,8 @@
 // detached transactions. It keeps no state between calls.
 //
 // The client has the node's role, so the gateway itself keeps its callers away from
-// the metadata partition, and readers from writes. The caller authenticates connections.
-// A Server is safe for concurrent use.
+// the metadata partition, readers from writes, and restricted certificates from others' keys
+// and transactions. The caller authenticates connections. A Server is safe for concurrent use.
 package gateway
 
 import (
@@ -23,6 +23,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/security"
 )
 
 const (
@@ -46,6 +47,8 @@ type Config struct {
 	IsServing func() bool
 	// TLS is nil for plaintext.
 	TLS *tls.Config
+	// RecordDenial is required with TLS.
+	RecordDenial func(caller *security.Caller, remoteAddress, method string, reason error)
 }
 
 // Server is a gRPC server with the gateway, health and reflection services.
@@ -63,7 +66,7 @@ type Server struct {
 func (c Config) newUnaryInterceptor() grpc.UnaryServerInterceptor {
 	interceptor := chainInterceptors(convertUnaryError, meterResponse)
 	if c.TLS != nil {
-		return chainInterceptors(interceptor, authorizeUnaryCall)
+		return chainInterceptors(interceptor, c.authorizeUnaryCall)
 	}
 	return interceptor
 }
@@ -87,7 +90,7 @@ func (c Config) listServerOptions() []grpc.ServerOption {
 		grpc.ChainStreamInterceptor(convertStreamError, limitScans),
 	}
 	if c.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(c.TLS)), grpc.ChainStreamInterceptor(authorizeStream))
+		options = append(options, grpc.Creds(credentials.NewTLS(c.TLS)), grpc.ChainStreamInterceptor(c.authorizeStream))
 	}
 	return options
 }

@@ -161,6 +161,9 @@ func (s *service) Get(ctx context.Context, request *gatewayapi.GetRequest) (*gat
 
 // Scan ends a message at the size of a page, which fits gRPC's default limit of 4 MB.
 func (s *service) Scan(request *gatewayapi.ScanRequest, stream grpc.ServerStreamingServer[gatewayapi.ScanResponse]) error {
+	if err := authorizeStreamRequest(stream.Context(), request); err != nil {
+		return err
+	}
 	database, err := s.acceptRequest(stream.Context(), request)
 	if err != nil {
 		return err

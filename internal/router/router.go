@@ -110,6 +110,7 @@ type Router struct {
 	fetchedGapEnds sync.Map
 	// startTimeOffset, unless it is 0, is added to the monotonic time to give the lowest start time of an ID.
 	startTimeOffset atomic.Int64
+	ownerTag        atomic.Uint32
 
 	redirectCount, overloadCount atomic.Uint64
 }
@@ -182,6 +183,9 @@ func (r *Router) Close() {
 
 // GetClusterIdentity returns the identity of the cluster, or "" at format version 1.
 func (r *Router) GetClusterIdentity() api.ClusterIdentity { return r.pin.GetIdentity() }
+
+// GetOwnerTag returns the tag that the nodes require in the client's transaction IDs.
+func (r *Router) GetOwnerTag() api.OwnerTag { return api.OwnerTag(r.ownerTag.Load()) }
 
 // GetRedirectCount returns how many requests were answered NOT_LEADER.
 func (r *Router) GetRedirectCount() uint64 { return r.redirectCount.Load() }

@@ -13,9 +13,12 @@ func (r *Router) AdjustStartTime(wallTime int64) int64 {
 	return wallTime
 }
 
-// observeResponse takes the routes and the expiry bound of response, which may be nil.
+// observeResponse takes the routes, the owner tag and the expiry bound of response, which may be nil.
 func (r *Router) observeResponse(response *api.Response) {
 	r.cache.observeResponse(response)
+	if tag := response.GetOwnerTag(); tag != 0 {
+		r.ownerTag.Store(tag)
+	}
 	if bound := response.GetExpiryBound(); bound != nil && r.AdjustStartTime(r.platform.GetWallTime()) < bound.Watermark {
 		r.startTimeOffset.Store(bound.StartTime - int64(r.platform.GetMonotonicTime()))
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 )
 
+var errUnverified = errors.New("connection has no verified certificate")
+
 // watchedConnection is an established connection, which lasts only while a handshake would succeed.
 type watchedConnection struct {
 	// chains lead from the other end's certificate to an authority. One must remain valid.
@@ -68,7 +70,7 @@ func (l *loadedCredentials) checkChains(chains [][]*x509.Certificate, now time.T
 	if now.After(l.expiry) {
 		return expiry, fmt.Errorf("the node's own certificate expired at %s", l.expiry.Format(time.RFC3339))
 	}
-	err = errors.New("connection has no verified certificate")
+	err = errUnverified
 	for _, chain := range chains {
 		if err = l.checkChain(chain, now); err == nil {
 			return slices.MinFunc([]time.Time{l.expiry, getChainExpiry(chain)}, time.Time.Compare), nil

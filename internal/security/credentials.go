@@ -1,8 +1,14 @@
 // Package security creates and loads the certificates of mutual TLS, and decides
-// what each role may do.
+// what each caller may do.
 //
 // A certificate directory holds one identity: ca.crt (the trusted authorities),
-// tls.crt and tls.key. The role is the certificate's organizational unit.
+// tls.crt and tls.key, and for a node optionally ca.crl (the revoked certificates).
+// The role is the certificate's organizational unit.
+//
+// A restricted certificate also has Prefixes. The node that receives a request checks it
+// against them without any state: package requests declares the keys and transaction IDs
+// of each type, and an ID names its owner by an api.OwnerTag. Peers trust each other's checks.
+//
 // Everything here is safe for concurrent use.
 package security
 
@@ -122,7 +128,7 @@ func (c *NodeCredentials) AuthorizeConnection(state *tls.ConnectionState, isPeer
 func (l *loadedCredentials) verifyNodeCertificate(host string) (expiry time.Time, err error) {
 	config := l.config
 	certificate := config.Certificates[0]
-	if role := getCertificateRole(certificate.Leaf); role != RoleNode {
+	if role := Role(getOrganizationalUnit(certificate.Leaf)); role != RoleNode {
 		return expiry, fmt.Errorf("certificate has role %q, expected %q", role, RoleNode)
 	}
 	intermediates := x509.NewCertPool()

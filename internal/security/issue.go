@@ -36,6 +36,8 @@ type Options struct {
 	// Name is the common name, by default the role.
 	Name     string
 	Lifetime time.Duration
+	// Prefixes, if not nil, restrict the certificate of an application or reader. They require Name.
+	Prefixes *Prefixes
 	// Overwrite allows existing files to be replaced.
 	Overwrite bool
 }
@@ -64,6 +66,15 @@ func CreateCertificate(authorityDirectory string, role Role, hosts []string, opt
 		return err
 	}
 	template.Subject.OrganizationalUnit = []string{string(role)}
+	if options.Prefixes != nil {
+		if err := validateRestriction(role, options.Name, options.Prefixes); err != nil {
+			return err
+		}
+		template.Subject.OrganizationalUnit[0] = restrictedUnitPrefix + string(role)
+		if template.URIs, err = options.Prefixes.encodeURIs(); err != nil {
+			return err
+		}
+	}
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if role == RoleNode {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

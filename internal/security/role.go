@@ -1,8 +1,6 @@
 package security
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"slices"
 
@@ -20,47 +18,26 @@ const (
 	RoleAdmin Role = "admin"
 	// RoleApplication may read and write rows.
 	RoleApplication Role = "application"
-	// RoleReader may read rows without locks, and see the cluster's status. A node of
-	// format version 1 refuses its connections.
+	// RoleReader may read rows without locks, and see the cluster's status.
 	RoleReader Role = "reader"
 )
 
 // ClientRoles are the roles of the certificates that are not a node's.
 var ClientRoles = []Role{RoleApplication, RoleReader, RoleAdmin}
 
-// GetRole returns the role of a connection's other end. A nil state is a node
-// that runs without TLS, where everybody is an administrator.
-func GetRole(state *tls.ConnectionState) Role {
-	if state == nil {
-		return RoleAdmin
+// CanAdminister reports whether the role may send any request.
+func (r Role) CanAdminister() bool { return r == RoleNode || r == RoleAdmin }
+
+// AuthorizeRequest decides whether the caller may send request.
+func (c *Caller) AuthorizeRequest(request *api.Request) error {
+	if err := authorizeRole(c.Role, request); err != nil || !c.IsRestricted() {
+		return err
 	}
-	if len(state.VerifiedChains) == 0 {
-		return ""
-	}
-	return getCertificateRole(state.VerifiedChains[0][0])
+	return c.AuthorizeScope(func(visitor requests.ScopeVisitor) bool { return requests.VisitScope(request, visitor) })
 }
 
-func getCertificateRole(certificate *x509.Certificate) Role {
-	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
-		return Role(units[0])
-	}
-	return ""
-}
-
-// AuthorizeConnection decides whether a TLS connection may use a node's port.
-func AuthorizeConnection(state *tls.ConnectionState, isPeer bool) error {
-	switch role := GetRole(state); {
-	case isPeer && role != RoleNode:
-		return fmt.Errorf("peer certificate has role %q, expected %q", role, RoleNode)
-	case role != RoleNode && !slices.Contains(ClientRoles, role):
-		return fmt.Errorf("certificate has role %q, expected %q or one of %q", role, RoleNode, ClientRoles)
-	}
-	return nil
-}
-
-// AuthorizeRequest decides whether role may send request.
-func AuthorizeRequest(role Role, request *api.Request) error {
-	if role == RoleNode || role == RoleAdmin {
+func authorizeRole(role Role, request *api.Request) error {
+	if role.CanAdminister() {
 		return nil
 	}
 	switch access := requests.Describe(request).Access; {

@@ -114,7 +114,7 @@ func TestApplicationCannotNameMetadataPartitionAsParticipant(t *testing.T) {
 		{PartitionId: 1, Body: &api.Request_Commit{Commit: &api.Commit{Participants: participants}}},
 		{PartitionId: 1, Body: &api.Request_Finish{Finish: &api.Finish{Outcome: &api.Outcome{Participants: participants}}}},
 	} {
-		if AuthorizeRequest(RoleApplication, request) == nil {
+		if authorizeRole(RoleApplication, request) == nil {
 			t.Errorf("application may send %v", request)
 		}
 	}

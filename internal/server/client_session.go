@@ -42,7 +42,7 @@ type clientSession struct {
 	*quota.Account
 	server  *Server
 	limited *connlimit.Conn
-	role    security.Role
+	caller  *security.Caller
 
 	requests, decodedRequests *quota.Account
 	inputLag                  *inputlag.Meter
@@ -59,7 +59,7 @@ type clientSession struct {
 
 func (s *Server) newClientSession(conn *transport.Conn, limited *connlimit.Conn) *clientSession {
 	return &clientSession{
-		Conn: conn, Account: s.limits.responses.NewAccount(), server: s, limited: limited, role: security.GetRole(conn.GetTLSState()),
+		Conn: conn, Account: s.limits.responses.NewAccount(), server: s, limited: limited, caller: security.GetCaller(conn.GetTLSState()),
 		requests: s.limits.requests.NewAccount(), decodedRequests: s.limits.decodedRequests.NewAccount(), inputLag: newInputLagMeter(),
 	}
 }
@@ -148,9 +148,13 @@ func (c *clientSession) isStalled() bool {
 	return isStalled
 }
 
-// Send adds the process's resource usage and refusals to each NodeStatus.
+// Send adds the process's resource usage and refusals to each NodeStatus, and the owner tag to routes.
 func (c *clientSession) Send(message proto.Message) {
-	if status := message.(*api.Response).NodeStatus; status != nil {
+	response := message.(*api.Response)
+	if c.caller.IsRestricted() && response.Routes != nil {
+		response.OwnerTag = uint32(c.caller.OwnerTag)
+	}
+	if status := response.NodeStatus; status != nil {
 		status.CpuNanoseconds, status.ResidentBytes = getCPUTime().Nanoseconds(), getResidentBytes()
 		status.CacheBytes = uint64(c.server.store.GetCacheBytes())
 		status.WrittenBytes = c.server.log.GetPosition() + c.server.store.GetWrittenBytes()

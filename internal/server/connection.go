@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
 )
@@ -49,6 +50,7 @@ func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
 	if err != nil {
 		limited.Close()
 		if !isDisconnect(err) {
+			s.audit.RecordDenial(&security.Caller{}, tcp.RemoteAddr().String(), connectionRequest, err)
 			s.warn("refused connection", "remote", tcp.RemoteAddr(), "error", err)
 		}
 		return

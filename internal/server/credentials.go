@@ -26,7 +26,7 @@ func (s *Server) loadCredentials() error {
 	if s.credentials, err = security.LoadNodeCredentials(s.config.CertificateDirectory, host); err != nil {
 		return err
 	}
-	s.acceptor.TLS, s.acceptor.Authorize = s.credentials.NewListenerConfig(nil), s.credentials.AuthorizeConnection
+	s.acceptor.TLS, s.acceptor.Authorize = s.credentials.NewListenerConfig(nil), s.authorizeConnection
 	go s.credentials.EndExpiredConnections()
 	s.logCredentials("loaded certificates")
 	return nil
@@ -64,7 +64,8 @@ func (s *Server) logCredentials(message string) {
 // an acceptedConn. It admits the certificates that the node's own port admits as clients.
 func (s *Server) newClientListenerConfig() *tls.Config {
 	return s.credentials.NewListenerConfig(func(conn net.Conn, state *tls.ConnectionState) error {
-		if err := s.credentials.AuthorizeConnection(state, false); err != nil {
+		if err := s.authorizeConnection(state, false); err != nil {
+			s.audit.RecordDenial(security.GetCaller(state), conn.RemoteAddr().String(), connectionRequest, err)
 			return err
 		}
 		return s.watchConnection(conn.(acceptedConn), state)
@@ -78,6 +79,7 @@ func (s *Server) watchConnection(conn acceptedConn, state *tls.ConnectionState) 
 	}
 	return s.credentials.WatchConnection(conn.GetContext(), state, func(cause error) {
 		conn.Close()
+		s.audit.RecordDenial(security.GetCaller(state), conn.RemoteAddr().String(), connectionRequest, cause)
 		s.warn("closed connection", "remote", conn.RemoteAddr(), "error", cause)
 	})
 }

@@ -20,7 +20,7 @@ func (s *Server) listenGateway(address *net.TCPAddr) error {
 	config := gateway.Config{NodeID: s.config.Node.Node.Id, GetClient: s.gatewayClient.get, IsServing: s.isGatewayServing}
 	config.GetRoute = func(partitionID uint64) *api.Route { return s.node.GetRoute(partitionID) }
 	if s.credentials != nil {
-		config.TLS = s.newClientListenerConfig()
+		config.TLS, config.RecordDenial = s.newClientListenerConfig(), s.audit.RecordDenial
 	}
 	s.gateway = gateway.NewServer(config)
 	go func() {

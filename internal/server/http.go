@@ -3,12 +3,10 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"slices"
 	"strings"
 	"time"
 
@@ -38,8 +36,8 @@ func (s *Server) newHTTPHandler() http.Handler {
 	adminMux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	adminMux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	adminMux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	mux.Handle("/debug/", requireRole(adminMux, security.RoleAdmin))
-	return requireRole(mux, security.RoleAdmin, security.RoleReader)
+	mux.Handle("/debug/", s.requireRole(s.auditHTTPRequests(adminMux), security.RoleAdmin))
+	return s.requireRole(mux, security.RoleAdmin, security.RoleReader)
 }
 
 func (s *Server) listenHTTP(address *net.TCPAddr) error {
@@ -59,16 +57,6 @@ func (s *Server) listenHTTP(address *net.TCPAddr) error {
 	}
 	go func() { s.logger.Error("HTTP port closed", "error", server.Serve(listener)) }()
 	return nil
-}
-
-func requireRole(next http.Handler, roles ...security.Role) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if role := security.GetRole(request.TLS); !slices.Contains(roles, role) {
-			http.Error(writer, fmt.Sprintf("certificate has role %q, expected one of %q", role, roles), http.StatusForbidden)
-			return
-		}
-		next.ServeHTTP(writer, request)
-	})
 }
 
 // warningWriter logs each write as a rate-limited warning.

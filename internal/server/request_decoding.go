@@ -35,12 +35,10 @@ func (c *clientSession) receiveRequest() (received receivedRequest, err error) {
 		}
 		return receivedRequest{}, err
 	default:
-		if err := security.AuthorizeRequest(c.role, received.request); err != nil {
-			received.refusal = api.NewErrorResponse(api.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err)
-		}
+		received.refusal = c.authorizeRequest(received.request)
 	}
 	// The placement controller moves leaders away from a node that counts refusals.
-	if acquire := received.request.GetAcquirePermits(); acquire != nil && c.role == security.RoleReader {
+	if acquire := received.request.GetAcquirePermits(); acquire != nil && c.caller.Role == security.RoleReader {
 		acquire.RefusedCount = 0
 	}
 	return received, nil

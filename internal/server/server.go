@@ -32,6 +32,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/gateway"
 	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/security"
+	"github.com/handoffdb/handoffdb/internal/security/audit"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 )
@@ -69,6 +70,7 @@ type Server struct {
 	directory *datadir.Directory
 	// credentials is nil without TLS.
 	credentials  *security.NodeCredentials
+	audit        *audit.Log
 	acceptor     transport.Acceptor
 	store        *engine.Pebble
 	log          *wal.Log
@@ -144,6 +146,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	if s.directory, err = datadir.Open(config.DataDirectory, config.ClusterID, config.Node.Node.Id); err != nil {
 		return nil, err
 	}
+	s.startAuditLog()
 	// Listening first keeps an unusable address out of a new node's state.
 	if err := s.listen(listenAddress); err != nil {
 		return nil, err
@@ -242,7 +245,10 @@ func (s *Server) startNetwork(table *processepoch.Table) error {
 
 // Close ends the log cleanly, so that the next start can tell damage in its last
 // records from a torn write. The node acknowledges no write afterwards.
-func (s *Server) Close() error { return s.log.Close() }
+func (s *Server) Close() error {
+	defer s.audit.Flush()
+	return s.log.Close()
+}
 
 func (s *Server) exitOnError(err error) {
 	s.logger.Error("fatal error", "error", err)

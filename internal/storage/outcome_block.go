@@ -69,7 +69,7 @@ func (o *Outcomes) encodeBlock(outcomes []unsavedOutcome) (key, value []byte, co
 			break
 		}
 		value = append(binary.AppendUvarint(value, uint64(startTime-id.StartTime())), id[8:16]...)
-		value = append(binary.AppendUvarint(value, id.HomePartitionID()^o.id), o.buffer.getBody(outcomes[count])...)
+		value = append(binary.AppendUvarint(value, binary.BigEndian.Uint64(id[16:])^o.id), o.buffer.getBody(outcomes[count])...)
 		startTime = id.StartTime()
 	}
 	suffix := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64), uint64(first.StartTime()-startTime))

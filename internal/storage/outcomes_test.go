@@ -102,6 +102,7 @@ func TestOutcomesSurviveFlushesRestartsUpgradesAndPurges(t *testing.T) {
 		addOutcomes := func(t *rapid.T) {
 			for range rapid.IntRange(1, 10).Draw(t, "count") {
 				id := api.NewTransactionID(startTimes.Draw(t, "start time"), uint64(len(ids)), rapid.Uint64Range(1, silentID).Draw(t, "home"))
+				id = rapid.SampledFrom([]api.OwnerTag{0, api.NewOwnerTag("wallet")}).Draw(t, "owner").Mark(id)
 				if ids = append(ids, id); id.StartTime() >= p.State.PurgedBefore && rapid.IntRange(0, 4).Draw(t, "has outcome") > 0 {
 					expected[id] = drawOutcome(t)
 					applyOutcome(p, id, expected[id])

@@ -3,32 +3,32 @@ package requests
 import "github.com/handoffdb/handoffdb/api"
 
 var (
-	statementType        = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyStatement, validate: validateStatement, IsDroppedIfLate: true}
-	commitType           = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyCommit, validate: validateCommit, IsDroppedIfLate: true}
-	finishType           = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyAsUrgent, validate: validateFinish, IsOneWay: true}
-	releaseType          = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyAsUrgent, validate: validateRelease}
-	keepAliveType        = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyAsStarted, IsOneWay: true}
-	statusType           = Type{Handler: HandlerTransactions, Access: AccessWrite, classify: classifyStatus, validate: validateStatus}
-	plainStatusType      = Type{Handler: HandlerTransactions, Access: AccessRead, classify: classifyStatus, validate: validateStatus}
+	statementType        = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitStatement, classify: classifyStatement, validate: validateStatement, IsDroppedIfLate: true}
+	commitType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitCommit, classify: classifyCommit, validate: validateCommit, IsDroppedIfLate: true}
+	finishType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitFinish, classify: classifyAsUrgent, validate: validateFinish, IsOneWay: true}
+	releaseType          = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitRelease, classify: classifyAsUrgent, validate: validateRelease}
+	keepAliveType        = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitKeepAlive, classify: classifyAsStarted, IsOneWay: true}
+	statusType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitStatus, classify: classifyStatus, validate: validateStatus}
+	plainStatusType      = Type{Handler: HandlerTransactions, Access: AccessRead, visitScope: visitStatus, classify: classifyStatus, validate: validateStatus}
 	listTransactionsType = Type{Handler: HandlerTransactions, Access: AccessInspect, classify: classifyAsBulk, IsListing: true}
 	resolveAbsentType    = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsBulk}
 
-	readType         = Type{Handler: HandlerReads, Access: AccessRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
-	snapshotReadType = Type{Handler: HandlerSnapshots, Access: AccessRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
-	pinType          = Type{Handler: HandlerSnapshots, Access: AccessRead, classify: classifyBySize, validate: validatePin, IsDroppedIfLate: true}
-	// An Unpin must not overtake its Pin, so they have the same class.
-	unpinType = Type{Handler: HandlerSnapshots, Access: AccessRead, classify: classifyBySize, validate: validateUnpin, IsOneWay: true}
+	readType         = Type{Handler: HandlerReads, Access: AccessRead, visitScope: visitRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
+	snapshotReadType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
+	pinType          = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitPin, classify: classifyBySize, validate: validatePin, IsDroppedIfLate: true}
+	// An Unpin must not overtake its Pin, so they have the same class. Only the opener of a snapshot knows its random ID.
+	unpinType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateUnpin, IsOneWay: true}
 	// A client that relays a cut can delay commits and advance clocks, as a transaction can.
 	cutType     = Type{Handler: HandlerCuts, Access: AccessWrite, classify: classifyAsUrgent}
 	restoreType = Type{Handler: HandlerRestore, Access: AccessAdminister, classify: classifyAsBulk, validate: validateRestore}
 
-	acquirePermitsType = Type{Handler: HandlerAdmission, Access: AccessRead, classify: classifyAsUrgent}
-	locateType         = Type{Handler: HandlerLeader, Access: AccessRead, classify: classifyAsUrgent}
+	acquirePermitsType = Type{Handler: HandlerAdmission, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
+	locateType         = Type{Handler: HandlerLeader, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
 	placementType      = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent}
 	splitType          = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit}
 
-	routeLookupType        = Type{Handler: HandlerNode, Access: AccessRead, classify: classifyAsUrgent}
-	routeListingType       = Type{Handler: HandlerNode, Access: AccessRead, classify: classifyAsUrgent, IsListing: true}
+	routeLookupType        = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
+	routeListingType       = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, IsListing: true}
 	nodeStatusType         = Type{Handler: HandlerNode, Access: AccessInspect, classify: classifyAsUrgent, IsListing: true}
 	listingNodeCommandType = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, IsListing: true}
 	nodeCommandType        = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent}

@@ -1,6 +1,6 @@
 // Package requests declares each type of api.Request in one place, Describe: the component that
-// executes it, who may send it, its scheduling class and its validation. The server, the node,
-// the replicas and the transaction manager all route by that declaration.
+// executes it, who may send it, the keys and transactions that it uses, its scheduling class and its
+// validation. The server, the node, the replicas and the transaction manager all route by that declaration.
 //
 // To add a request type, add its message to the body of api.Request, declare it in Describe,
 // and execute it in the component that its Handler names. Until it is declared, it is refused
@@ -69,6 +69,8 @@ type Type struct {
 	// IsListing is set if a node reserves the memory of a large response before it executes the request.
 	IsListing bool
 
+	// visitScope is nil unless the request is limited to the keys and transactions that it names.
+	visitScope func(*api.Request, ScopeVisitor)
 	// classify also gets requests that are not valid.
 	classify func(*api.Request) eventloop.Class
 	// validate is nil if the Handler checks all fields itself.

@@ -203,6 +203,9 @@ func validateSplit(c requestCheck, request *api.Request) error {
 	split := request.GetSplit()
 	c.checkKnownFields(split)
 	c.record(api.ValidateKey(split.Key))
+	if split.ChildId > api.MaxPartitionID {
+		c.record(fmt.Errorf("partition ID is %d, expected at most %d", split.ChildId, uint64(api.MaxPartitionID)))
+	}
 	if split.ChildId == api.MetadataPartitionID {
 		c.record(fmt.Errorf("partition ID %d is reserved for the metadata partition", split.ChildId))
 	}
