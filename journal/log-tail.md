@@ -54,12 +54,30 @@ Take a crash between a sync and the next durable write, after which the disk ret
 the same bytes, and then nothing was acknowledged. If that happens on every voter that had the entry, only the client knows which it was. Damage that erases a
 group together with its trailer likewise leaves the log of an earlier crash, until the marker covers it.
 
-One case with evidence is reported only in part. If a dropped write held both the commit of a split and an entry of the new child, the node
-has no replica of the child to flag. Beside a lost voter, the parent then reports a loss, and the child does not.
+## Replicas that the dropped write created
+
+The first version flagged only the replicas that existed at the start. If the dropped write held both the commit index of a split and an entry
+of the child, the node had no replica of the child to flag. Beside a lost voter, the parent reported a loss, and the child served without the commit.
+
+The flag now takes each path that `HasLostData` takes from an ancestor to a child:
+
+| The child on this node | Source of its flag |
+|---|---|
+| Has no replica, or an empty one | The ancestor's replica, through `IntactRanges` |
+| The same, after a snapshot or removal of the ancestor | The saved range, under a second key that older builds ignore |
+| Comes from a split at or below the parent's floor | The parent, which keeps its own flag until the child's is durable |
+| Is in the engine but not in the log | The replica that precedes it |
+
+Treating such a child as an empty disk would have needed no new key. It was rejected, since one torn write beside it would then need an operator.
+
+**Wrong guess.** A slow, busy disk did not show the bug in 50 seeds: in the trace that was read, the split and the entry were two syncs apart. The
+scenario now delays the messages and stalls the disk. It also showed that damage to a write that a peer knows to be acknowledged marks the
+replica, so a torn write on another node then reports a loss. That is the false alarm above, and needs a damaged disk.
 
 ## Tests
 
 - `model/recovery.pml` with `DROPPED_TAILS` has 1.7 million states, and 2.5 million with torn writes on all nodes. Each has a planted bug. Both at once,
   with wipes of any node, exceeded 3 GB.
 - `TestDroppedTailSeeds` passed 500 seeds, and found its planted bug within five.
+- `TestDroppedSplitSeeds` passed 500 seeds, and found its two planted bugs, each half of the former behavior, within two. The model has no splits.
 - `TestDamagedLastWriteLosesNoCommit` runs real processes. `TestDamageBeforeTrailerSyncIsReported` flips a bit in each byte of the last group.

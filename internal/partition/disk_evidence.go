@@ -33,14 +33,14 @@ func (s *ReplicaStore) applyDiskEvidence() {
 	})
 }
 
-// markUnloggedChildren passes HasLostData on to the replicas that the engine has and the log
-// does not. A crash leaves a child in that state, and its parent precedes it.
+// markUnloggedChildren passes HasLostData and HasDroppedTail on to the replicas that the engine has
+// and the log does not. A crash leaves a child in that state, and its parent precedes it.
 func (s *ReplicaStore) markUnloggedChildren(isLogged map[uint64]bool) {
 	var previous *replica
 	for _, partition := range s.claims.ListClaims() {
 		r := s.getWorker(partition.Id).replicasByID[partition.Id]
-		if !isLogged[r.id] && previous != nil && previous.log.HasLostData && slices.Equal(previous.descriptor.End, partition.Start) {
-			r.rejoin.RecordLostData()
+		if !isLogged[r.id] && previous != nil && slices.Equal(previous.descriptor.End, partition.Start) {
+			r.rejoin.InheritFlags(previous.log)
 		}
 		previous = r
 	}

@@ -36,7 +36,7 @@ func (w *worker) handleMessageWithoutReplica(fromNodeID uint64, message *peerpb.
 		return
 	}
 	if partition.HasReplica(w.nodeID) && w.ensureDurableRemoval(partition.Id) && w.replicaStore.claims.AddEmptyReplica(partition) {
-		w.addReplica(partition, nil, &raftlog.Log{HasLostData: w.rejoin.MayHaveLostData(partition)}).startRecovery()
+		w.addReplica(partition, nil, w.rejoin.NewEmptyLog(partition)).startRecovery()
 	}
 }
 

@@ -83,14 +83,14 @@ func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition
 	return r
 }
 
-// addStoredReplica adds a replica whose state is in the engine, and that has no log yet.
+// addStoredReplica adds a replica whose state is in the engine, with a log that has only flags.
 // It replaces an empty one.
-func (w *worker) addStoredReplica(descriptor *api.Descriptor, hasLostData bool) *replica {
+func (w *worker) addStoredReplica(descriptor *api.Descriptor, log *raftlog.Log) *replica {
 	if empty := w.replicasByID[descriptor.Id]; empty != nil {
 		empty.close()
 		w.rejoin.KeepEmptyLog(descriptor.Id, empty.log)
 	}
-	state, log := w.store.Load(descriptor.Id, w.loop.Now()), &raftlog.Log{HasLostData: hasLostData}
+	state := w.store.Load(descriptor.Id, w.loop.Now())
 	log.AlignWith(state.State)
 	return w.addReplica(descriptor, state, log)
 }

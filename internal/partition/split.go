@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -151,8 +152,9 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 
 	// An earlier run of this node can have had the child only if the split is old.
 	isNew, wasLeader := r.rejoin.IsNewEntry(index), r.leader != nil
-	hasLostData, releaseParent := r.log.HasLostData && !isNew, func() {}
-	if hasLostData {
+	childLog, releaseParent := &raftlog.Log{}, func() {}
+	if !isNew && (r.log.HasLostData || r.log.HasDroppedTail) {
+		childLog.HasLostData, childLog.HasDroppedTail = r.log.HasLostData, r.log.HasDroppedTail
 		releaseParent = r.rejoin.RetainLostDataForChild(r.markDirty)
 	}
 	childWorker, abandonedIDs := w.replicaStore.getWorker(child.Id), r.rejoin.ListAbandonedNodes()
@@ -160,7 +162,8 @@ func (r *replica) applySplit(child *api.Descriptor, index uint64) {
 	childWorker.loop.Post(func() {
 		empty := childWorker.replicasByID[child.Id]
 		hasRecovered := empty != nil && empty.group.IsStarted()
-		added := childWorker.addStoredReplica(child, hasLostData || (hasRecovered || !isNew) && childWorker.hasEmptyReplicaLostData(child.Id))
+		childLog.HasLostData = childLog.HasLostData || (hasRecovered || !isNew) && childWorker.hasEmptyReplicaLostData(child.Id)
+		added := childWorker.addStoredReplica(child, childLog)
 		added.state.Handoff.InheritChunks(handoff)
 		adoptStandby(added)
 		if hasRecovered {

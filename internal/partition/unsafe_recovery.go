@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
@@ -204,7 +205,7 @@ func (s *ReplicaStore) startResumed(partitions []*api.Descriptor, done func()) {
 	s.runOnWorkers(func(_ int, w *worker, finished func()) {
 		for _, partition := range partitions {
 			if s.getWorker(partition.Id) == w {
-				r := w.addStoredReplica(partition, false)
+				r := w.addStoredReplica(partition, &raftlog.Log{})
 				r.log.WriteReset()
 				r.startRaft()
 			}

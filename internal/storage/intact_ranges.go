@@ -8,28 +8,38 @@ import (
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
-// intactRangePrefix is followed by a partition ID and a range generation.
-var intactRangePrefix = []byte{prefixLocal, 'i'}
+// Both prefixes are followed by a partition ID and a range generation. The second has a subset of the first's descriptors.
+var (
+	intactRangePrefix      = []byte{prefixLocal, 'i'}
+	droppedTailRangePrefix = []byte{prefixLocal, 'I'}
+)
 
 // SaveIntactRange records that this disk had an unmarked replica with the range of partition.
-func SaveIntactRange(target engine.Engine, partition *api.Descriptor) {
-	key := binary.BigEndian.AppendUint64(slices.Clone(intactRangePrefix), partition.Id)
-	batch := target.NewBatch()
-	batch.Set(binary.BigEndian.AppendUint64(key, partition.RangeGeneration), api.MustMarshal(partition))
+func SaveIntactRange(target engine.Engine, partition *api.Descriptor, hasDroppedTail bool) {
+	suffix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, partition.Id), partition.RangeGeneration)
+	batch, value := target.NewBatch(), api.MustMarshal(partition)
+	batch.Set(slices.Concat(intactRangePrefix, suffix), value)
+	if hasDroppedTail {
+		batch.Set(slices.Concat(droppedTailRangePrefix, suffix), value)
+	}
 	batch.Commit()
 }
 
-// LoadIntactRanges returns the descriptors of SaveIntactRange.
-func LoadIntactRanges(source engine.Reader) (partitions []*api.Descriptor) {
-	visitValues(source, intactRangePrefix, func(value []byte) {
-		partitions = append(partitions, api.MustUnmarshal(value, &api.Descriptor{}))
-	})
-	return partitions
+// LoadIntactRanges returns the descriptors of SaveIntactRange, and those of them that had hasDroppedTail.
+func LoadIntactRanges(source engine.Reader) (all, withDroppedTail []*api.Descriptor) {
+	loadRanges := func(prefix []byte) (partitions []*api.Descriptor) {
+		visitValues(source, prefix, func(value []byte) {
+			partitions = append(partitions, api.MustUnmarshal(value, &api.Descriptor{}))
+		})
+		return partitions
+	}
+	return loadRanges(intactRangePrefix), loadRanges(droppedTailRangePrefix)
 }
 
 // DeleteIntactRanges undoes all calls of SaveIntactRange.
 func DeleteIntactRanges(target engine.Engine) {
 	batch := target.NewBatch()
 	batch.DeleteRange(makePrefixSpan(intactRangePrefix))
+	batch.DeleteRange(makePrefixSpan(droppedTailRangePrefix))
 	batch.Commit()
 }

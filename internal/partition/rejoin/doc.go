@@ -26,6 +26,10 @@
 // learner is not promoted. Otherwise the partition waits for an operator's unsafe recovery. See
 // journal/marked-replicas.md.
 //
+// A start that drops the log's last write sets the weaker HasDroppedTail on all replicas. That write
+// may also have created replicas, so a partition that was split off before the start inherits the
+// flag from its ancestor, whether it has no replica, an empty one, or gets one from the split.
+//
 // # Evidence of an old disk
 //
 // Each log record holds, for every member, a committed index that it has held and the count of

@@ -14,17 +14,19 @@ import (
 // AnswerProbe replies for a partition of which the node has no replica.
 func (s *Service) AnswerProbe(partitionID, fromNodeID uint64, probe *peerpb.RecoveryProbe) {
 	partition, log := s.Directory.GetRoute(partitionID).GetPartition(), cmp.Or(s.emptyLogs[partitionID], &raftlog.Log{})
+	flags := s.NewEmptyLog(partition)
 	reply := &api.RecoveryReply{
 		Nonce: probe.Nonce, RecoveryCount: &probe.RecoveryCount, Partition: partition, Term: log.Term, Progress: log.Progress,
-		CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(), IsRecovering: true,
-		HeldIndex: log.Progress.FindEntry(fromNodeID).GetHeldIndex(), Marked: new(s.MayHaveLostData(partition) || log.IsOlderThan(probe.ExpectedProgress)),
+		CheckedRecoveryCount: probe.ExpectedProgress.GetRecoveryCount(), IsRecovering: true, HasDroppedTail: flags.HasDroppedTail,
+		HeldIndex: log.Progress.FindEntry(fromNodeID).GetHeldIndex(), Marked: new(flags.HasLostData || log.IsOlderThan(probe.ExpectedProgress)),
 	}
 	s.sendReply(partitionID, fromNodeID, probe.RelayNodeId, reply)
 }
 
-// MayHaveLostData reports whether the node may have lost entries of partition, of which it has no replica.
-func (s *Service) MayHaveLostData(partition *api.Descriptor) bool {
-	return s.HasEmptyLogLostData(partition.GetId()) || !s.IntactRanges.isIntact(partition)
+// NewEmptyLog returns the log for an empty replica of partition, with the flags for what the node may have lost of it.
+func (s *Service) NewEmptyLog(partition *api.Descriptor) *raftlog.Log {
+	hasLostData, hasDroppedTail := s.IntactRanges.getInheritedFlags(partition)
+	return &raftlog.Log{HasLostData: hasLostData || s.HasEmptyLogLostData(partition.GetId()), HasDroppedTail: hasDroppedTail}
 }
 
 // HasEmptyLogLostData reports whether KeepEmptyLog has a log of partitionID that has lost data.

@@ -6,10 +6,11 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 )
 
-// Invariant: HasLostData is part of each record of the node's log. It is durable before the first
-// snapshot is, and in a child's record before the parent's is cleared.
+// Invariant: HasLostData and HasDroppedTail are part of each record of the node's log. They are durable
+// before the first snapshot is, and in a child's record before the parent's are cleared.
 
 // reportTimeout is how long a probe's report of lost voters holds. It spans several
 // rounds of probes.
@@ -19,7 +20,7 @@ const reportTimeout = 2 * time.Second
 type lossState struct {
 	// isClearing is set until the record that clears HasLostData is durable.
 	isClearing bool
-	// childCount is the number of children with lost data whose records are not durable yet.
+	// childCount is the number of children with inherited flags whose records are not durable yet.
 	childCount int
 	// reportedVoters are the lost voters that another replica's recovery has reported.
 	reportedVoters      []uint64
@@ -33,13 +34,22 @@ func (m *Machine) HasLostData() bool { return m.log.HasLostData || m.loss.isClea
 // setLostData sets the flag so that no confirmation of a copy clears it, or clears it for any cause.
 func (m *Machine) setLostData(hasLostData bool) {
 	m.log.HasLostData, m.log.IsUnconfirmedCopy = hasLostData, false
-	m.service.IntactRanges.setReplica(m.partitionID, !hasLostData)
+	m.publishFlags()
 }
 
 // RecordLostData sets HasLostData, and logs that.
 func (m *Machine) RecordLostData() {
 	m.setLostData(true)
 	m.log.WriteRecord(nil)
+}
+
+// InheritFlags sets and logs the HasLostData and HasDroppedTail of parent, if it has either.
+func (m *Machine) InheritFlags(parent *raftlog.Log) {
+	if parent.HasLostData || parent.HasDroppedTail {
+		m.log.HasDroppedTail = parent.HasDroppedTail
+		m.setLostData(parent.HasLostData)
+		m.log.WriteRecord(nil)
+	}
 }
 
 // ClearLostDataIfCurrent compares the applied position with the floor, and not the log's end,
@@ -57,7 +67,7 @@ func (m *Machine) ClearLostDataIfCurrent() {
 	m.log.CallAfterSync(func() { m.loss.isClearing = false })
 }
 
-// RetainLostDataForChild keeps HasLostData set until the child's loop calls the result.
+// RetainLostDataForChild keeps HasLostData and HasDroppedTail until the child's loop calls the result.
 // wake then schedules a call of ClearLostDataIfCurrent.
 func (m *Machine) RetainLostDataForChild(wake func()) (release func()) {
 	m.loss.childCount++
@@ -98,6 +108,7 @@ func (m *Machine) ListLostVoters() []uint64 {
 // Invariant: an operator's confirmation clears HasLostData only if its sole cause is the copy.
 func (m *Machine) ApplyDiskEvidence(evidence nodeenv.DiskEvidence) {
 	m.log.HasDroppedTail = m.log.HasDroppedTail || evidence.HasDroppedTail
+	m.publishFlags()
 	switch {
 	case evidence.IsCopy && !m.log.HasLostData:
 		m.setLostData(true)

@@ -79,14 +79,14 @@ func (s *Service) NewMachine(partitionID uint64, log *raftlog.Log, group *consen
 	m := Machine{service: s, partitionID: partitionID, log: log, group: group, target: target, recovery: recovery{nonce: s.GetRandom()}}
 	m.inheritVote()
 	m.initializeRecoveryCount()
-	s.IntactRanges.setReplica(partitionID, !log.HasLostData)
+	m.publishFlags()
 	return m
 }
 
 // Close ends the recovery of a replica that is removed or replaced.
 func (m *Machine) Close() {
 	m.isClosed = true
-	m.service.IntactRanges.setReplica(m.partitionID, false)
+	m.publishFlags()
 }
 
 func (m *Machine) hasState() bool { return m.target.GetAppliedState() != nil }

@@ -13,9 +13,11 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/partition/claims"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -69,7 +71,7 @@ func (p *testPartition) startReplica(nodeID, term, index uint64) *testReplica {
 	r.group = consensus.NewGroup(nodeID, partition.Id, &r.log, r.GetAppliedState)
 	r.machine = NewService(Config{
 		NodeID: nodeID, Loop: p.loop, Metrics: &metrics.Counters{}, Logger: slog.New(slog.DiscardHandler), Directory: directory.New(),
-		IntactRanges: LoadIntactRanges(engine.NewMemory(), nil),
+		IntactRanges: LoadIntactRanges(engine.NewMemory(), claims.NewTable(nil)),
 		GetRandom:    func() uint64 { p.nonce++; return p.nonce },
 		GetView:      func() liveness.View { return nil },
 		SendMessage: func(toNodeID uint64, _ env.Class, message *peerpb.PeerMessage) {
@@ -120,4 +122,21 @@ func TestSecondOldDiskBlocksRecovery(t *testing.T) {
 	second := p.startReplica(2, 2, 5)
 	require.False(t, second.group.IsStarted())
 	require.Equal(t, []uint64{1, 2}, second.machine.ListLostVoters())
+}
+
+func TestSkippedSplitKeepsDroppedTailAcrossRestart(t *testing.T) {
+	for _, hasDroppedTail := range []bool{false, true} {
+		parent := newTestPartition().startReplica(1, 2, 10).machine
+		parent.ApplyDiskEvidence(nodeenv.DiskEvidence{HasDroppedTail: hasDroppedTail})
+		require.True(t, parent.SaveIntactRange(&api.Descriptor{Id: 7, RangeGeneration: 1}))
+		parent.Close()
+
+		ranges := parent.service.IntactRanges
+		restarted := NewService(Config{IntactRanges: LoadIntactRanges(ranges.engine, ranges.table)})
+		for _, service := range []*Service{parent.service, restarted} {
+			log := service.NewEmptyLog(&api.Descriptor{Id: 8, Start: []byte("m")})
+			require.False(t, log.HasLostData)
+			require.Equal(t, hasDroppedTail, log.HasDroppedTail)
+		}
+	}
 }

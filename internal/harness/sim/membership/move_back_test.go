@@ -77,7 +77,7 @@ func TestCommittedEntriesWithoutStateMarkReplica(t *testing.T) {
 		child := s.LocatePartition(childID).Partition
 		deleteState := func(image *sim.DiskImage) {
 			// With this ancestor, a replica without state passes for one that has missed its split.
-			storage.SaveIntactRange(image.Engine, ancestor)
+			storage.SaveIntactRange(image.Engine, ancestor, false)
 			storage.SaveDirectory(image.Engine, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{child}})
 			batch := image.Engine.NewBatch()
 			for _, span := range storage.ListSpans(child) {

@@ -8,15 +8,16 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const acknowledgedValue = "acknowledged"
 
 // requireValueOrLoss asserts the invariant of these scenarios: a partition either has its
 // acknowledged commit, or refuses reads and reports a loss.
-func requireValueOrLoss(s *sim.Script) (isServing bool) {
+func requireValueOrLoss(s *sim.Script, key []byte) (isServing bool) {
 	s.SleepFor(sim.SettleDuration)
-	value, _, err := s.Control.ConnectClient(s.GetClientConfig()).Get(s.Control.NewTimeoutContext(3*time.Second), sim.FirstKey)
+	value, _, err := s.Control.ConnectClient(s.GetClientConfig()).Get(s.Control.NewTimeoutContext(3*time.Second), key)
 	s.Require(err == nil && string(value) == acknowledgedValue || err != nil && strings.Contains(err.Error(), sim.LossReason),
 		"get returned %q, %v, expected %q or a reported loss", value, err, acknowledgedValue)
 	if err != nil {
@@ -70,7 +71,7 @@ func runCopiedDiskSeed(seed uint64, trace io.Writer) sim.Result {
 			}
 		}
 		startAfterInterruptedStarts(s)
-		isServing := requireValueOrLoss(s)
+		isServing := requireValueOrLoss(s, sim.FirstKey)
 		s.Require(isServing == (lostCount+len(moved) <= 1), "serving is %t with %d lost and %d moved disks", isServing, lostCount, len(moved))
 
 		for _, m := range moved {
@@ -79,7 +80,7 @@ func runCopiedDiskSeed(seed uint64, trace io.Writer) sim.Result {
 			s.Counters["copies_confirmed"]++
 		}
 		startAfterInterruptedStarts(s)
-		isServing = requireValueOrLoss(s)
+		isServing = requireValueOrLoss(s, sim.FirstKey)
 		s.Require(isServing == (lostCount <= 1), "serving is %t with %d lost disks after the confirmations", isServing, lostCount)
 		if !isServing {
 			s.AcceptReportedLoss()
@@ -104,14 +105,14 @@ func runDroppedTailSeed(seed uint64, trace io.Writer) sim.Result {
 		switch s.DrawInt(0, 2) {
 		case 0:
 			startAfterInterruptedStarts(s)
-			s.Require(requireValueOrLoss(s), "the partition reports a loss, expected a restart without an operator")
+			s.Require(requireValueOrLoss(s, sim.FirstKey), "the partition reports a loss, expected a restart without an operator")
 			s.WipeDisks(other.ID)
-			s.Require(requireValueOrLoss(s), "the partition reports a loss, expected the catch-up to have cleared the dropped tails")
+			s.Require(requireValueOrLoss(s, sim.FirstKey), "the partition reports a loss, expected the catch-up to have cleared the dropped tails")
 			s.Counters["unattended_restarts"]++
 		case 1:
 			other.Image = sim.NewDiskImage()
 			startAfterInterruptedStarts(s)
-			if !requireValueOrLoss(s) {
+			if !requireValueOrLoss(s, sim.FirstKey) {
 				s.AcceptReportedLoss()
 			}
 		case 2:
@@ -122,6 +123,82 @@ func runDroppedTailSeed(seed uint64, trace io.Writer) sim.Result {
 			other.RestartFrom(sim.NewDiskImage())
 		}
 	})
+}
+
+// commitAfterSplit commits in a new partition on nodes 1 and 2 only. The disk of node 2 is stalled,
+// so one write of its log gets both the commit index of the split and that entry.
+func commitAfterSplit(s *sim.Script) (childID uint64) {
+	s.TransferLeader(1, 1)
+	s.TransferLeader(2, 1)
+	s.PutValue(sim.SplitKey, "old")
+	s.SleepFor(2 * time.Second)
+	delayToNode2 := func(isSelected func(*peerpb.PeerMessage) bool) *sim.Filter {
+		return s.Network.AddFilter(true, func(p *sim.Packet) bool {
+			message, _ := p.Message.(*peerpb.PeerMessage)
+			return p.To == 2 && isSelected(message)
+		})
+	}
+	hasSplitEntry := false
+	parentDelay := delayToNode2(func(message *peerpb.PeerMessage) (isDelayed bool) {
+		if message.GetPartitionId() == 1 {
+			isDelayed, hasSplitEntry = hasSplitEntry, hasSplitEntry || len(message.GetRaft().GetEntries()) > 0
+		}
+		return isDelayed
+	})
+	const expectedChildID = 3
+	childDelay := delayToNode2(func(message *peerpb.PeerMessage) bool { return message.GetPartitionId() == expectedChildID })
+	childID = s.SplitPartition(sim.SplitKey)
+	s.RequireValue(s.Store, sim.SplitKey, "old")
+	s.SleepFor(s.DrawDuration(20*time.Millisecond, 200*time.Millisecond))
+
+	s.GetMachine(2).Disk.StallEnd = s.Now + 100*time.Millisecond
+	s.PutValue(sim.SecondKey, "starts the preceding write")
+	s.SleepFor(10 * time.Millisecond)
+	s.GetMachine(3).CrashProcess(sim.CrashKill)
+	s.Network.RemoveFilter(parentDelay)
+	s.SleepFor(10 * time.Millisecond)
+	s.Network.RemoveFilter(childDelay)
+	s.PutValue(sim.SplitKey, acknowledgedValue)
+	return childID
+}
+
+// runDroppedSplitSeed drops the write of commitAfterSplit in a power loss. The other nodes may have
+// torn writes, or node 1 loses its disk: at once, or after the parent alone has recovered.
+func runDroppedSplitSeed(seed uint64, trace io.Writer) sim.Result {
+	return sim.RunScriptSeed(seed, trace, sim.NewScriptConfig(), func(s *sim.Script) {
+		childID := commitAfterSplit(s)
+		s.GetMachine(2).CrashWithDamagedTail()
+		crashAllNodes(s)
+
+		switch s.DrawInt(0, 2) {
+		case 0:
+			s.GetMachine(1).Image.Evidence.HasDroppedTail, s.GetMachine(3).Image.Evidence.HasDroppedTail = s.DrawBool(0.5), s.DrawBool(0.5)
+			startAfterInterruptedStarts(s)
+			s.Require(requireValueOrLoss(s, sim.SplitKey), "the child reports a loss, expected a restart without an operator")
+			s.WipeDisks(1)
+			s.Require(requireValueOrLoss(s, sim.SplitKey), "the child reports a loss, expected the catch-up to have cleared the dropped tails")
+			s.Counters["unattended_restarts"]++
+			return
+		case 1:
+			s.GetMachine(1).Image = sim.NewDiskImage()
+			startAfterInterruptedStarts(s)
+		case 2:
+			cut := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.PartitionId == childID })
+			startAfterInterruptedStarts(s)
+			s.SleepFor(sim.SettleDuration)
+			s.WipeDisks(1)
+			s.Network.RemoveFilter(cut)
+		}
+		if !requireValueOrLoss(s, sim.SplitKey) {
+			s.Require(s.RecoverPartitions().HasLoss(), "the plan has no loss, expected one")
+			s.RequireSuccess("put after the recovery", s.Control.ConnectClient(s.GetClientConfig()).Put(s.NewContext(), sim.SplitKey, nil))
+		}
+	})
+}
+
+func TestDroppedSplitSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runDroppedSplitSeed, max(*sim.SeedCount/4, 1), []string{"losses_reported", "unattended_restarts"})
 }
 
 func TestCopiedDiskSeeds(t *testing.T) {
@@ -144,4 +221,9 @@ var plantedCopyBugs = []plantedBug{
 
 var plantedTailBugs = []plantedBug{
 	{"dropping a tail without telling the voters", "partition/rejoin/lost_data.go", []replacement{{"|| evidence.HasDroppedTail", "|| false"}}},
+}
+
+var plantedDroppedSplitBugs = []plantedBug{
+	{"an empty replica without its ancestor's dropped tail", "partition/rejoin/intact_ranges.go", []replacement{{"hasAncestorIn(i.droppedTailIDs, i.droppedTailAncestors)", "false"}}},
+	{"a repeated split without the dropped tail", "partition/split.go", []replacement{{"= r.log.HasLostData, r.log.HasDroppedTail", "= r.log.HasLostData, false"}}},
 }

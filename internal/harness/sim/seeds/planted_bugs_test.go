@@ -47,6 +47,7 @@ var plantedScenarios = []struct {
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},
+	{"TestDroppedSplitSeeds", runDroppedSplitSeed, plantedDroppedSplitBugs},
 	{"TestSplitOffRowsSeeds", runSplitOffRowsSeed, plantedSplitOffRowsBugs},
 	{"TestSupersededLearnerSeeds", runSupersededLearnerSeed, plantedPromotionBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},
@@ -109,8 +110,8 @@ var plantedBugs = []plantedBug{
 // plantedMarkBugs need more lost disks than TestSeeds draws.
 var plantedMarkBugs = []plantedBug{
 	{"an empty replica without a mark", "partition/rejoin/intact_ranges.go", []replacement{{
-		"	if partition == nil || partition.Id == api.MetadataPartitionID {\n		return false",
-		"	if true {\n		return true",
+		"	if partition == nil || partition.Id == api.MetadataPartitionID {\n		return true, false",
+		"	if true {\n		return false, false",
 	}}},
 	{"an abort for a lost record", "storage/unsafe_recovery.go", []replacement{{
 		"survivor.State.LostBefore, max(state.ExpiryTimestamp, lostBefore),",
