@@ -169,7 +169,7 @@ const (
 	// counts as 0. Allowed only in Commit.
 	MutationKind_MUTATION_KIND_ADD MutationKind = 2
 	// Conditions between two writes of their key in one Commit, which see the result
-	// of the first. They are never logged. An older node refuses the request.
+	// of the first. They are never logged.
 	MutationKind_MUTATION_KIND_REQUIRE_ABSENT  MutationKind = 3
 	MutationKind_MUTATION_KIND_REQUIRE_PRESENT MutationKind = 4
 	MutationKind_MUTATION_KIND_REQUIRE_EQUAL   MutationKind = 5
@@ -422,11 +422,10 @@ type Request struct {
 	RangeGeneration uint64 `protobuf:"varint,3,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
 	// How long the caller waits for the response, counted from the sending of this copy.
 	// A leader does not execute a Statement, Commit, Read or Pin after that. A caller without a
-	// deadline sends MaxTimeout. 0 marks a sender that does not know the field or Response.busy_key.
+	// deadline sends MaxTimeout.
 	TimeoutMs uint32 `protobuf:"varint,15,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// With Pin: the keys that the snapshot may read, which can extend beyond the partition.
-	// Absent means all. It is not part of Pin, since a leader of format version 1 refuses a
-	// Pin with a new field.
+	// Absent means all.
 	PinRange *RangeRead `protobuf:"bytes,64,opt,name=pin_range,json=pinRange,proto3" json:"pin_range,omitempty"`
 	// With Split: if not 0, the run of a restore that must own the partition's fence. It is
 	// not part of Split, which is logged.
@@ -434,9 +433,6 @@ type Request struct {
 	Permit            Permit `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
 	// How long the request waited in the client for that permit. Only diagnostics use it.
 	AdmissionWaitUs int64 `protobuf:"varint,70,opt,name=admission_wait_us,json=admissionWaitUs,proto3" json:"admission_wait_us,omitempty"`
-	// Set by the receiving node: the connection has no request ID base, so a replay of this
-	// request on another connection would not be recognized.
-	Replayable bool `protobuf:"varint,140,opt,name=replayable,proto3" json:"replayable,omitempty"`
 	// With Commit, or a Statement that may follow one: how long ago the transaction's first Commit was
 	// sent, by a monotonic clock, or 0 if this is the first.
 	// It is UnknownCopyAgeMs for a token with has_unsafe_recovery_tag.
@@ -562,13 +558,6 @@ func (x *Request) GetAdmissionWaitUs() int64 {
 		return x.AdmissionWaitUs
 	}
 	return 0
-}
-
-func (x *Request) GetReplayable() bool {
-	if x != nil {
-		return x.Replayable
-	}
-	return false
 }
 
 func (x *Request) GetFirstCopyAgeMs() uint32 {
@@ -1804,8 +1793,7 @@ type Mutation struct {
 	Delta int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
 	// The transaction aborts if the sum is below floor.
 	Floor *int64 `protobuf:"zigzag64,5,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
-	// The transaction aborts if the sum is above ceiling. Needs format version 2. A leader
-	// of the format-1 release refuses it as an unknown field.
+	// The transaction aborts if the sum is above ceiling.
 	Ceiling       *int64 `protobuf:"zigzag64,6,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2655,7 +2643,7 @@ type Outcome struct {
 	Participants []uint64   `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	Cause        AbortCause `protobuf:"varint,4,opt,name=cause,proto3,enum=handoffdb.AbortCause" json:"cause,omitempty"`
 	// The key that failed. With ABORT_CAUSE_OVERLOADED it is the text that names the
-	// limit instead, since a leader of format version 1 refuses a Finish with a new field.
+	// limit instead.
 	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// If prepared or committed: TransactionRecord.commit_digest.
 	CommitDigest uint64 `protobuf:"fixed64,6,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
@@ -3356,14 +3344,12 @@ type GetNodeStatus struct {
 	WithSizes bool `protobuf:"varint,1,opt,name=with_sizes,json=withSizes,proto3" json:"with_sizes,omitempty"`
 	// Omit the counters, and the replicas that the node does not lead.
 	LeadersOnly bool `protobuf:"varint,2,opt,name=leaders_only,json=leadersOnly,proto3" json:"leaders_only,omitempty"`
-	// If not 0, also requests Response.diagnostics, which a node of format version 1 omits.
+	// If not 0, also requests Response.diagnostics.
 	// The node reduces it to MaxDiagnosticsLimit.
 	DiagnosticsLimit uint32 `protobuf:"varint,3,opt,name=diagnostics_limit,json=diagnosticsLimit,proto3" json:"diagnostics_limit,omitempty"`
-	// If not 0, also requests the retained NodeStatus.activity after this Unix second, which
-	// a node of format version 1 omits.
+	// If not 0, also requests the retained NodeStatus.activity after this Unix second.
 	ActivityAfter int64 `protobuf:"varint,10,opt,name=activity_after,json=activityAfter,proto3" json:"activity_after,omitempty"`
-	// If not 0, requests one page of the replicas, from this ID on. A build of format version 2
-	// or less returns all.
+	// If not 0, requests one page of the replicas, from this ID on.
 	MinPartitionId uint64 `protobuf:"varint,11,opt,name=min_partition_id,json=minPartitionId,proto3" json:"min_partition_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3655,7 +3641,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xfd\x0f\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xe4\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3665,10 +3651,7 @@ const file_client_proto_rawDesc = "" +
 	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12.\n" +
 	"\x12restore_generation\x18\xaa\x01 \x01(\x04R\x11restoreGeneration\x12)\n" +
 	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12*\n" +
-	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1f\n" +
-	"\n" +
-	"replayable\x18\x8c\x01 \x01(\bR\n" +
-	"replayable\x12*\n" +
+	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12*\n" +
 	"\x11first_copy_age_ms\x18\xbe\x01 \x01(\rR\x0efirstCopyAgeMs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
 	"\tstatement\x18\x04 \x01(\v2\x14.handoffdb.StatementH\x00R\tstatement\x12+\n" +
@@ -3704,7 +3687,7 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0e\"\xfd\t\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xfd\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +

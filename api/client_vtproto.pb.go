@@ -73,18 +73,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.Replayable {
-		i--
-		if m.Replayable {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.AdmissionWaitUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmissionWaitUs))
 		i--
@@ -3366,9 +3354,6 @@ func (m *Request) SizeVT() (n int) {
 	if m.AdmissionWaitUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdmissionWaitUs))
 	}
-	if m.Replayable {
-		n += 3
-	}
 	if m.RestoreGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreGeneration))
 	}
@@ -6062,26 +6047,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_Cut{Cut: v}
 			}
 			iNdEx = postIndex
-		case 140:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replayable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Replayable = bool(v != 0)
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreGeneration", wireType)
@@ -13439,26 +13404,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Request_Cut{Cut: v}
 			}
 			iNdEx = postIndex
-		case 140:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replayable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Replayable = bool(v != 0)
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreGeneration", wireType)

@@ -1053,7 +1053,7 @@ type RecoveryReply struct {
 	Pending []*Descriptor `protobuf:"bytes,5,rep,name=pending,proto3" json:"pending,omitempty"`
 	// The nonce of the sender's own probes.
 	SenderNonce uint64 `protobuf:"fixed64,6,opt,name=sender_nonce,json=senderNonce,proto3" json:"sender_nonce,omitempty"`
-	// The sender may lack entries that it has acknowledged. Absent in format version 1.
+	// The sender may lack entries that it has acknowledged. A build of format version 3 needs it present.
 	Marked *bool `protobuf:"varint,7,opt,name=marked,proto3,oneof" json:"marked,omitempty"`
 	// The sender has state, whose descriptor lists it as a voter.
 	IsVoter bool `protobuf:"varint,8,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
@@ -1651,8 +1651,7 @@ type Takeover struct {
 	// Time since the leader began to serve.
 	AgeUs int64 `protobuf:"varint,1,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	// It campaigned because the partition had no healthy leader, and found no handoff.
-	IsFailover bool `protobuf:"varint,2,opt,name=is_failover,json=isFailover,proto3" json:"is_failover,omitempty"`
-	// Unspecified in format version 1.
+	IsFailover    bool         `protobuf:"varint,2,opt,name=is_failover,json=isFailover,proto3" json:"is_failover,omitempty"`
 	Kind          TakeoverKind `protobuf:"varint,3,opt,name=kind,proto3,enum=handoffdb.TakeoverKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1722,7 +1721,7 @@ type ActivitySample struct {
 	RebuildCount  uint64   `protobuf:"varint,6,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
 	// Without rollbacks and failed conditions, which applications cause.
 	AbortCount uint64 `protobuf:"varint,7,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
-	// The nodes that this one knew then, including itself. 0 from a build of format version 2.
+	// The nodes that this one knew then, including itself.
 	MemberCount   uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1840,7 +1839,7 @@ type NodeStatus struct {
 	// From the node's ClusterRecord.
 	ClusterIdentity string `protobuf:"bytes,48,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
 	Lineage         string `protobuf:"bytes,49,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// The format version that a build needs to open the node's data. 0 from a build of version 2 or less.
+	// The format version that a build needs to open the node's data.
 	RequiredFormatVersion uint32 `protobuf:"varint,80,opt,name=required_format_version,json=requiredFormatVersion,proto3" json:"required_format_version,omitempty"`
 	// Why the node has just refused nodes that are not of its cluster.
 	PeerRefusals []string `protobuf:"bytes,50,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
@@ -1848,11 +1847,11 @@ type NodeStatus struct {
 	LacksReplicas bool `protobuf:"varint,51,opt,name=lacks_replicas,json=lacksReplicas,proto3" json:"lacks_replicas,omitempty"`
 	// See GetNodeStatus.activity_after. In the order of their recording.
 	Activity []*ActivitySample `protobuf:"bytes,70,rep,name=activity,proto3" json:"activity,omitempty"`
-	// As of before replicas. Absent from a build of format version 2 or less.
+	// As of before replicas.
 	RecoveryLock *RecoveryLock `protobuf:"bytes,90,opt,name=recovery_lock,json=recoveryLock,proto3" json:"recovery_lock,omitempty"`
 	// The GetNodeStatus.min_partition_id of the next page, or 0 after the last.
 	NextPartitionId uint64 `protobuf:"varint,91,opt,name=next_partition_id,json=nextPartitionId,proto3" json:"next_partition_id,omitempty"`
-	// The peers that the node cannot reach. Absent from a build of format version 2 or less.
+	// The peers that the node cannot reach.
 	UnreachableIds []uint64 `protobuf:"varint,100,rep,packed,name=unreachable_ids,json=unreachableIds,proto3" json:"unreachable_ids,omitempty"`
 	// The partitions whose replica on the node has ReplicaStatus.awaits_split, also with leaders_only.
 	SplitAwaitingIds []uint64 `protobuf:"varint,101,rep,packed,name=split_awaiting_ids,json=splitAwaitingIds,proto3" json:"split_awaiting_ids,omitempty"`
@@ -2296,7 +2295,7 @@ func (x *ResumePartition) GetExpectsNoLoss() bool {
 	return false
 }
 
-// Sets ClusterRecord.has_accepted_loss durably, unless the cluster has an identity.
+// Has no effect. The "partition recover" of format version 3 sends it, and needs a success.
 type AcceptLoss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields

@@ -24,8 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A transaction on one partition. A leader of format version 1 sets only the fields up
-// to blocker_ids.
+// A transaction on one partition.
 type TransactionInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -39,8 +39,7 @@ type ClusterRecord struct {
 	// The tickets of the data directories that may create founding replicas.
 	FounderTickets        []uint64 `protobuf:"fixed64,5,rep,packed,name=founder_tickets,json=founderTickets,proto3" json:"founder_tickets,omitempty"`
 	FoundingFormatVersion uint32   `protobuf:"varint,6,opt,name=founding_format_version,json=foundingFormatVersion,proto3" json:"founding_format_version,omitempty"`
-	// An operator has accepted a loss before the upgrade. A build of format version 1 would
-	// take the lost transactions for aborted ones, so none may be a member.
+	// An operator has accepted a loss before the upgrade. Only builds up to format version 3 set it.
 	HasAcceptedLoss bool `protobuf:"varint,7,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
 	// The version above 2 that is active or about to be, so that a build needs it to open the data.
 	RequiredFormatVersion uint32 `protobuf:"varint,8,opt,name=required_format_version,json=requiredFormatVersion,proto3" json:"required_format_version,omitempty"`

@@ -139,7 +139,7 @@ type TokenParticipant struct {
 	End   []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	// 0 until a statement has been answered.
 	Epoch uint64 `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// TransactionHeader.answered_statement_number. A gateway of format version 1 or 2 drops it.
+	// TransactionHeader.answered_statement_number.
 	AnsweredStatementNumber uint32 `protobuf:"varint,6,opt,name=answered_statement_number,json=answeredStatementNumber,proto3" json:"answered_statement_number,omitempty"`
 	// TransactionHeader.loss_count.
 	LossCount     uint64 `protobuf:"varint,200,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`

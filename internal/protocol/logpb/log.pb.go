@@ -345,17 +345,16 @@ type Command_TrimUndoCount struct {
 }
 
 type Command_RestoreState struct {
-	// Replaces PartitionState.restore. Needs format version 2.
+	// Replaces PartitionState.restore.
 	RestoreState *api.RestoreState `protobuf:"bytes,20,opt,name=restore_state,json=restoreState,proto3,oneof"`
 }
 
 type Command_RestoreRows struct {
-	// Writes rows outside any transaction, so it has no id. Needs format version 2.
+	// Writes rows outside any transaction, so it has no id.
 	RestoreRows *TransactionRecord `protobuf:"bytes,21,opt,name=restore_rows,json=restoreRows,proto3,oneof"`
 }
 
 type Command_KeptOutcomes struct {
-	// Needs format version 2.
 	KeptOutcomes *KeptOutcomes `protobuf:"bytes,31,opt,name=kept_outcomes,json=keptOutcomes,proto3,oneof"`
 }
 
@@ -697,7 +696,7 @@ type TransactionContexts struct {
 	// Removed before contexts are added.
 	EndedIds [][]byte         `protobuf:"bytes,2,rep,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
 	Timers   []*ContextTimers `protobuf:"bytes,3,rep,name=timers,proto3" json:"timers,omitempty"`
-	// Oldest first. A leader of format version 2 ignores them.
+	// Oldest first.
 	ReadOnlyCommits []*ReadOnlyCommit `protobuf:"bytes,10,rep,name=read_only_commits,json=readOnlyCommits,proto3" json:"read_only_commits,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1873,7 +1872,7 @@ type LogRecord struct {
 	ReplicatedIndex uint64 `protobuf:"varint,9,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// The replica may lack entries that it has acknowledged.
 	Marked bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
-	// What the replica knows of each replica. Earlier builds ignore this field and the next.
+	// What the replica knows of each replica. Records before format version 3 lack this field and the next.
 	Progress []*api.ReplicaProgress `protobuf:"bytes,11,rep,name=progress,proto3" json:"progress,omitempty"`
 	// The count of the replica's last recovery.
 	RecoveryCount *uint64 `protobuf:"varint,12,opt,name=recovery_count,json=recoveryCount,proto3,oneof" json:"recovery_count,omitempty"`

@@ -752,7 +752,7 @@ type Ping struct {
 	EchoIncarnation uint64 `protobuf:"fixed64,3,opt,name=echo_incarnation,json=echoIncarnation,proto3" json:"echo_incarnation,omitempty"`
 	EchoTime        int64  `protobuf:"varint,4,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	// The sender's disk or an event loop makes no progress. It is also set with a
-	// full disk_state, which receivers of format version 1 do not read.
+	// full disk_state.
 	Stalled bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Set only if the sender makes progress.
 	DiskState api.DiskState `protobuf:"varint,15,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
@@ -764,8 +764,7 @@ type Ping struct {
 	DirectoryDigest  uint64 `protobuf:"fixed64,10,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
 	// The receiver answers with the upgrade, if its cluster has had one.
 	LacksIdentity bool `protobuf:"varint,48,opt,name=lacks_identity,json=lacksIdentity,proto3" json:"lacks_identity,omitempty"`
-	// The remaining fields are absent in format version 1. Durations are in
-	// nanoseconds, and 0 if unknown.
+	// The remaining durations are in nanoseconds, and 0 if unknown.
 	//
 	// How long ago the sender received the ping that it echoes.
 	EchoDelay int64 `protobuf:"varint,11,opt,name=echo_delay,json=echoDelay,proto3" json:"echo_delay,omitempty"`
@@ -1401,7 +1400,7 @@ type SnapshotPull struct {
 	// The receiver has installed or discarded the snapshot.
 	Ended bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The last chunk that the receiver has room for. With 0, it requests only the chunk
-	// at sequence, even if that was sent before. Format version 1 ignores the field.
+	// at sequence, even if that was sent before.
 	MaxSequence   uint64 `protobuf:"varint,4,opt,name=max_sequence,json=maxSequence,proto3" json:"max_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
