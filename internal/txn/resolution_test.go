@@ -3,6 +3,8 @@ package txn
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
@@ -71,4 +73,19 @@ func TestInspectionIgnoresEarlierRound(t *testing.T) {
 	f.advanceTime(service.RetryInterval)
 	f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
 	f.requireState(later, committed)
+}
+
+// A participant with an earlier loss would answer a query with count 0 as lost, and not as aborted.
+func TestCoordinatorQueriesWithLossCountsOfItsRecord(t *testing.T) {
+	f := newFixture(t)
+	txn := f.begin()
+	txn.header.Sequence, txn.header.HasLossCounts = 1, true
+	commit := &api.Commit{Header: txn.header, Participants: []uint64{1, 2, 3}, LossCounts: []uint64{0, 5, 0}, Mutations: []*api.Mutation{newAdd("a", 30)}}
+	f.requireState(f.send(&api.Request{Body: &api.Request_Commit{Commit: commit}}), prepared)
+	f.requireWaiting(txn.forceOutcome())
+	lossCountsByID := map[uint64]uint64{}
+	for _, call := range f.PeerCalls {
+		lossCountsByID[call.PartitionID] = call.Request.GetStatus().GetLossCount()
+	}
+	require.Equal(t, map[uint64]uint64{2: 5, 3: 0}, lossCountsByID)
 }

@@ -38,7 +38,7 @@ func (v *View) GetPreparedOutcome(id api.TransactionID) *api.Outcome {
 	record := v.leader.Partition.Prepared.Get(id).Record
 	return &api.Outcome{
 		State:     api.TransactionState_TRANSACTION_STATE_PREPARED,
-		Timestamp: record.Timestamp, Participants: record.Participants, CommitDigest: record.CommitDigest,
+		Timestamp: record.Timestamp, Participants: record.Participants, CommitDigest: record.CommitDigest, LossCounts: record.LossCounts,
 	}
 }
 
@@ -46,9 +46,8 @@ func (v *View) GetPreparedOutcome(id api.TransactionID) *api.Outcome {
 // on votes that list its participants, so omitting them also stops one that knows no digests.
 func (v *View) GetVote(id api.TransactionID, call service.Call) *api.Outcome {
 	vote := v.GetPreparedOutcome(id)
-	if commit := call.GetRequest().GetCommit(); commit == nil {
-		vote.LossCounts = v.leader.Partition.Prepared.Get(id).Record.LossCounts
-	} else if vote.CommitDigest != 0 && vote.CommitDigest != commit.Digest || v.hasOtherLossCounts(id, commit) {
+	commit := call.GetRequest().GetCommit()
+	if commit != nil && (vote.CommitDigest != 0 && vote.CommitDigest != commit.Digest || v.hasOtherLossCounts(id, commit)) {
 		vote.Participants = nil
 	}
 	return vote

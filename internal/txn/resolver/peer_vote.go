@@ -38,5 +38,6 @@ func (s *Service) commitIfBothPrepared(r *Record) {
 		return
 	}
 	outcome.State, outcome.Timestamp = api.TransactionState_TRANSACTION_STATE_COMMITTED, max(outcome.Timestamp, r.peerVote.Timestamp)
+	outcome.LossCounts = nil
 	s.transactions.LogOutcome(r, outcome)
 }
