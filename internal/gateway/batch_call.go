@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -12,6 +13,9 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 )
+
+// derivableMethods apply Call.derivation to their token.
+var derivableMethods = []string{"Execute", "Commit", "Rollback"}
 
 // batchService adds Batch to service. It passes each call to the handler and the interceptor
 // that gRPC uses for a unary call, so no limit, quota or authorization is implemented here.
@@ -95,6 +99,9 @@ func (s *batchService) executeCall(ctx context.Context, request *gatewayapi.Call
 func (s *batchService) invokeMethod(ctx context.Context, call *batchedCall, request *gatewayapi.Call) error {
 	if call.method.handle == nil {
 		return status.Errorf(codes.Unimplemented, "call has method %.64q, expected a unary method such as \"Commit\"", request.Method)
+	}
+	if call.derivation != nil && !slices.Contains(derivableMethods, request.Method) {
+		return status.Errorf(codes.InvalidArgument, "call of %s has a derivation, expected one only for %v", request.Method, derivableMethods)
 	}
 	untyped, err := call.method.handle(s, ctx, func(target any) error {
 		*target.(*encodedRequest) = request.Request

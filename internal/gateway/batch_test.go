@@ -116,6 +116,21 @@ func TestFailedCallLeavesBatchOpen(t *testing.T) {
 	}
 }
 
+// GetStatus would otherwise answer for the ID of Begin, and so report a derived commit as aborted.
+func TestDerivationOfCallWithoutTokenIsRefused(t *testing.T) {
+	g := startBlockedGateway(t)
+	g.release()
+	batch := g.openBatch(g.dialGateway())
+	for _, method := range []string{"GetStatus", "Begin"} {
+		call := &gatewayapi.Call{Method: method, Derivation: &gatewayapi.Derivation{StartOffsetNs: 1}}
+		require.NoError(t, batch.Send(&gatewayapi.BatchRequest{Calls: []*gatewayapi.Call{call}}))
+		response, err := batch.Recv()
+		require.NoError(t, err)
+		require.EqualValues(t, codes.InvalidArgument, response.Results[0].Code)
+		require.Contains(t, response.Results[0].Message, "derivation")
+	}
+}
+
 func TestInvalidBatchEndsStreamWithoutDefiniteAnswer(t *testing.T) {
 	g := startBlockedGateway(t)
 	unknownField := &gatewayapi.Call{Method: "Get"}
