@@ -7,6 +7,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/router/permits"
 )
 
 // The causes of an AbortedError, besides the error of a context that ended.
@@ -169,15 +170,18 @@ func convertAbortedOutcome(id TransactionID, outcome *api.Outcome) error {
 	return &AbortedError{id, cause}
 }
 
-// convertResponseError replaces an error that a node sent by its public type.
+// convertResponseError replaces an error that a node sent, or the refusal of a permit, by its public type.
 func convertResponseError(err error) error {
+	if refusal, ok := errors.AsType[*permits.RefusalError](err); ok {
+		return &OverloadedError{RetryAfter: refusal.RetryAfter, Reason: refusal.Reason, isQueueRefusal: true}
+	}
 	responseErr, ok := errors.AsType[*router.ResponseError](err)
 	if !ok {
 		return err
 	}
 	switch responseErr.Code {
 	case api.ErrorCode_ERROR_CODE_OVERLOADED:
-		overloaded := &OverloadedError{RetryAfter: responseErr.RetryAfter, Reason: responseErr.Message, isQueueRefusal: responseErr.IsQueueRefusal}
+		overloaded := &OverloadedError{RetryAfter: responseErr.RetryAfter, Reason: responseErr.Message}
 		if responseErr.IsDiskFull {
 			overloaded.Cause = fmt.Errorf("%w: %s", ErrDiskFull, responseErr.Message)
 		}

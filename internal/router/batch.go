@@ -11,6 +11,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/router/probing"
+	"github.com/handoffdb/handoffdb/internal/router/watchers"
 )
 
 const (
@@ -97,7 +99,7 @@ type callState struct {
 	// then until its next copy.
 	isParked, isResuming bool
 	// watcher is set once the call has had to wait.
-	watcher *watcher
+	watcher *watchers.Watcher
 }
 
 // IsResent reports whether more than one copy of the request was sent.
@@ -229,7 +231,7 @@ func (b *Batch) completeCall(call *Call, response *api.Response, err error) {
 func (b *Batch) remove(call *Call) {
 	b.setParked(call, false)
 	if call.watcher != nil {
-		call.partition.watchers.remove(call.watcher)
+		call.partition.watchers.Remove(call.watcher)
 	}
 	b.router.cache.releasePartition(call.Request.PartitionId, call.partition)
 	last := b.calls[len(b.calls)-1]
@@ -275,7 +277,7 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 	call.lastTag = b.send(address, call.Request, sentCopy{call: call, nodeID: nodeID})
 	call.copyCount++
 	call.isAwaiting, call.sendTime = true, now
-	b.setTimer(call, now+silenceInterval)
+	b.setTimer(call, now+probing.SilenceInterval)
 }
 
 func (b *Batch) send(address string, request *api.Request, record sentCopy) (tag uint64) {
@@ -298,7 +300,7 @@ func (b *Batch) backOff(call *Call, retryTime time.Duration) {
 
 func (b *Batch) watchLeader(call *Call) {
 	if call.watcher == nil {
-		call.watcher = call.partition.watchers.add(b.mailbox)
+		call.watcher = call.partition.watchers.Add(b.mailbox)
 	}
 }
 
@@ -342,7 +344,7 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 	if isAtLeader {
 		call.route = route
 	}
-	resendTime := call.sendTime + max(call.resendInterval, call.partition.probePacer.getResendTimeout())
+	resendTime := call.sendTime + max(call.resendInterval, min(call.partition.probePacer.GetResendTimeout(), maxResendInterval))
 	switch {
 	case call.hasNewLeader(route):
 		b.sendToNextNode(call, now)
@@ -370,8 +372,8 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 		b.probeFollower(call, route, now)
 		// After a second on a busy cluster, the call is probably in a queue.
 		isRecent := call.resendInterval == minResendInterval && now-call.sendTime < minResendInterval
-		if isRecent || call.partition.probePacer.isPrompt() {
-			b.setTimer(call, now+silenceInterval)
+		if isRecent || call.partition.probePacer.IsPrompt() {
+			b.setTimer(call, now+probing.SilenceInterval)
 		} else {
 			b.setTimer(call, min(now+minResendInterval, resendTime))
 		}
@@ -413,7 +415,7 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 		call.unexecutedCount++
 	}
 	if delivery.Response != nil && call.Request.HasPermit() {
-		b.router.loops.getLoop(call.partition, call.Request.PartitionId, record.nodeID).observeCompletion(delivery.Response)
+		b.router.permits.ObserveCompletion(call.partition, call.Request.PartitionId, record.nodeID, delivery.Response)
 	}
 	if err := getDeliveryError(delivery); err == nil {
 		if delivery.Tag == call.lastTag || call.route.LeaderId == 0 {
@@ -482,7 +484,7 @@ func (b *Batch) handleFailure(call *Call, err error) {
 	if isImmediate {
 		b.sendToNextNode(call, now)
 	} else if call.isSearch {
-		b.backOff(call, now+b.router.AddJitter(silenceInterval))
+		b.backOff(call, now+b.router.AddJitter(probing.SilenceInterval))
 	} else {
 		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 type step = platformtest.Step
@@ -229,9 +230,9 @@ func TestCallReachesLeader(t *testing.T) {
 }
 
 func TestSilentCallsShareProbes(t *testing.T) {
-	checkSharedProbes(t, newRedirect(1, 1), 3*silenceInterval)
+	checkSharedProbes(t, newRedirect(1, 1), 3*probing.SilenceInterval)
 	// Each unanswered probe doubles the interval.
-	checkSharedProbes(t, nil, (1+2+4)*silenceInterval)
+	checkSharedProbes(t, nil, (1+2+4)*probing.SilenceInterval)
 }
 
 // checkSharedProbes answers two probes with earlyResponse, and the third with the new leader.

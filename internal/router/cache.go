@@ -12,6 +12,9 @@ import (
 	"github.com/google/btree"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router/permits"
+	"github.com/handoffdb/handoffdb/internal/router/probing"
+	"github.com/handoffdb/handoffdb/internal/router/watchers"
 )
 
 // partition is the cache entry of one partition. An entry with a descriptor is never
@@ -26,17 +29,16 @@ type partition struct {
 	// callCount is the number of calls in progress, until the descriptor is known.
 	callCount int
 	// watchers holds the mailboxes to wake when the leader changes.
-	watchers watcherList
+	watchers watchers.List
 	// probePacer and refreshLease coalesce the probes and route queries of all callers.
-	probePacer   probePacer
+	probePacer   probing.Pacer
 	refreshLease lease
 	// probedID is the replica that was probed last.
 	probedID       atomic.Uint64
 	unreachable    unreachableReplica
 	outage         outage
 	abandonedCalls abandonedCalls
-	// loop is the latest result of loopTable.getLoop.
-	loop atomic.Pointer[remoteLoop]
+	loopCache      permits.LoopCache
 }
 
 // lease grants an action to one caller at a time, until it expires.
@@ -73,7 +75,7 @@ type cache struct {
 	// addresses holds the endpoints and the address of every node.
 	addresses []string
 	// gapWatchers holds the mailboxes to wake when a fetch ends.
-	gapWatchers watcherList
+	gapWatchers watchers.List
 }
 
 func newCache(endpoints []string) *cache {
@@ -316,7 +318,7 @@ func newSpan(descriptor *api.Descriptor, maxEnd []byte) *api.Descriptor {
 func (p *partition) setLeader(leaderID, term uint64) {
 	if cached := p.route.Load(); cached.LeaderId != leaderID || cached.Term != term {
 		p.route.Store(&api.Route{Partition: cached.Partition, LeaderId: leaderID, Term: term})
-		p.watchers.wakeAll()
+		p.watchers.WakeAll()
 	}
 }
 
@@ -333,7 +335,7 @@ func (c *cache) confirmLeader(p *partition, route *api.Route, nodeID uint64) {
 // endFetch lets the next lookup fetch routes.
 func (c *cache) endFetch() {
 	c.fetchLease.release()
-	c.gapWatchers.wakeAll()
+	c.gapWatchers.WakeAll()
 }
 
 // getAddress returns the address of a node, or "" if it is unknown.

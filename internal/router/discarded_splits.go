@@ -55,7 +55,7 @@ func (c *cache) removeDiscardedChildren(descriptor *api.Descriptor) {
 	for _, item := range discarded {
 		c.index.Delete(item)
 		item.partition.isDiscarded.Store(true)
-		item.partition.watchers.wakeAll()
+		item.partition.watchers.WakeAll()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 // maxParallelVisits bounds the calls that VisitRange has in flight.
@@ -44,7 +45,7 @@ func (r *Router) continueFetch(key []byte) {
 func (r *Router) fetchSpan(ctx context.Context, key []byte, deadline time.Duration) (*api.Descriptor, error) {
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
-	defer r.cache.gapWatchers.remove(r.cache.gapWatchers.add(mailbox))
+	defer r.cache.gapWatchers.Remove(r.cache.gapWatchers.Add(mailbox))
 	var (
 		attemptCount int
 		retryTime    time.Duration
@@ -62,7 +63,7 @@ func (r *Router) fetchSpan(ctx context.Context, key []byte, deadline time.Durati
 		if err != nil {
 			return nil, describeFailure(fmt.Sprintf("find the partition of key %.64q", key), err, lastFailure)
 		}
-		if now >= retryTime && r.cache.fetchLease.acquire(now, silenceInterval) {
+		if now >= retryTime && r.cache.fetchLease.acquire(now, probing.SilenceInterval) {
 			end, nodeID := r.cache.describeGap(key)
 			address := r.cache.getAddress(nodeID)
 			if attemptCount > 0 || address == "" {
@@ -73,7 +74,7 @@ func (r *Router) fetchSpan(ctx context.Context, key []byte, deadline time.Durati
 		}
 		wakeTime := retryTime
 		if now >= retryTime {
-			wakeTime = now + silenceInterval
+			wakeTime = now + probing.SilenceInterval
 		}
 		if delivery, ok := mailbox.Receive(ctx, limitToDeadline(wakeTime, deadline)-now); ok {
 			lastFailure = getDeliveryError(delivery)

@@ -100,7 +100,7 @@ func (r *Router) searchLeader(p *partition, partitionID uint64) {
 	}
 	p.outage.isUnavailable.Store(false)
 	r.outageCount.Add(-1)
-	p.watchers.wakeAll()
+	p.watchers.WakeAll()
 }
 
 // locateLeader searches for outageDelay, and reports whether it has found no leader.

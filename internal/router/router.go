@@ -1,12 +1,3 @@
-// Package router finds partitions and delivers requests to their leaders.
-//
-// A Router caches routes and is safe for concurrent use. A Batch drives calls
-// on its caller's goroutine, and resends each until a leader answers, so every
-// request must be idempotent. All blocking goes through a platform.Platform.
-//
-// A span is an immutable api.Descriptor with only the ID, the range generation
-// and the range that the cache attributes to the partition. Cached spans never
-// overlap. A deadline is a monotonic time of the platform, or 0 for none.
 package router
 
 import (
@@ -23,13 +14,12 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/router/permits"
+	"github.com/handoffdb/handoffdb/internal/router/probing"
+	"github.com/handoffdb/handoffdb/internal/router/watchers"
 )
 
 const (
-	// silenceInterval is how long a request may be unanswered before other nodes
-	// are consulted. It is the most that a client adds to a silent failover, while
-	// the other nodes answer promptly.
-	silenceInterval = 100 * time.Millisecond
 	// minBackoff and maxBackoff bound the delay between attempts that make no
 	// progress. A failover after a kill has a budget of 300 ms.
 	minBackoff = time.Millisecond
@@ -52,8 +42,6 @@ type ResponseError struct {
 	IsDiskFull bool
 	// IsLimitReached marks one that lasts until other clients release something.
 	IsLimitReached bool
-	// IsQueueRefusal marks one by the client itself, for lack of a permit.
-	IsQueueRefusal bool
 	// isParticipantUnavailable marks one that an outage of another partition causes.
 	isParticipantUnavailable bool
 }
@@ -83,7 +71,7 @@ func IsDiskFull(err error) bool {
 // getDeliveryError returns the connection failure or the node's error, if any.
 func getDeliveryError(delivery platform.Delivery) error {
 	if failure := delivery.Response.GetError(); failure != nil {
-		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull, failure.LimitReached, false, failure.ParticipantUnavailable}
+		return &ResponseError{failure.Code, failure.Message, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.DiskFull, failure.LimitReached, failure.ParticipantUnavailable}
 	}
 	return delivery.Err
 }
@@ -95,10 +83,10 @@ type Router struct {
 	pin       *platform.ClusterPin
 	cache     *cache
 	redirects redirectHistory
-	loops     loopTable
+	permits   *permits.Table
 	isClosed  atomic.Bool
 	// closeWatchers holds the mailboxes of the calls of Sleep.
-	closeWatchers watcherList
+	closeWatchers watchers.List
 	// background bounds the tasks that request permits and routes, and ends in Close.
 	background     context.Context
 	stopBackground context.CancelFunc
@@ -135,8 +123,8 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, ide
 	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
 	r.redirects.nodes = map[uint64]nodeRedirects{}
 	r.background, r.stopBackground = context.WithCancel(context.Background())
-	r.loops.router, r.loops.nodes = r, map[uint64]*remoteNode{}
 	r.network = r.platform.NewNetwork(tlsConfig)
+	r.permits = permits.NewTable(r.background, r.platform, r.network, permitRoutes{r})
 	var err error
 	if r.pin, err = r.network.PinCluster(ctx, endpoints, identity); err == nil {
 		err = r.fetchFromAny(ctx, endpoints, &api.GetRoutes{})
@@ -162,7 +150,7 @@ func (r *Router) fetchFromAny(ctx context.Context, endpoints []string, query *ap
 			return errors.Join(fmt.Errorf("no response from %s: %w", endpoints[index], err), errors.Join(failures...))
 		}
 		mailbox.Send(endpoints[index], index, newRoutesRequest(query))
-		if delivery, ok := mailbox.Receive(ctx, silenceInterval); ok {
+		if delivery, ok := mailbox.Receive(ctx, probing.SilenceInterval); ok {
 			if failures[delivery.Tag] = getDeliveryError(delivery); failures[delivery.Tag] == nil {
 				r.observeResponse(delivery.Response)
 				return nil
@@ -191,7 +179,9 @@ func (r *Router) GetOwnerTag() api.OwnerTag { return api.OwnerTag(r.ownerTag.Loa
 func (r *Router) GetRedirectCount() uint64 { return r.redirectCount.Load() }
 
 // GetOverloadCount returns how many requests were refused as OVERLOADED.
-func (r *Router) GetOverloadCount() uint64 { return r.overloadCount.Load() }
+func (r *Router) GetOverloadCount() uint64 {
+	return r.overloadCount.Load() + r.permits.GetRefusalCount()
+}
 
 // ListNodes fetches the cluster's nodes, and returns them ordered by ID.
 func (r *Router) ListNodes(ctx context.Context) ([]*api.NodeInfo, error) {

@@ -1,4 +1,4 @@
-package router
+package permits
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 const (
@@ -31,19 +32,25 @@ const (
 )
 
 var (
-	errLastingOverload = newQueueRefusal("a node has had more new transactions than it can serve for over 2s")
-	errQueueFull       = newQueueRefusal("the client has reached its limit of 65536 calls that wait for a permit")
-	errLatePermit      = newQueueRefusal("a node cannot start the call in time for its deadline")
+	errLastingOverload = newRefusal("a node has had more new transactions than it can serve for over 2s")
+	errQueueFull       = newRefusal("the client has reached its limit of 65536 calls that wait for a permit")
+	errLatePermit      = newRefusal("a node cannot start the call in time for its deadline")
 )
 
-func newQueueRefusal(reason string) error {
-	return &ResponseError{Code: api.ErrorCode_ERROR_CODE_OVERLOADED, Message: reason, RetryAfter: maxFreshWait, IsQueueRefusal: true}
+// RefusalError reports a call that has got no permit, and so has sent nothing.
+type RefusalError struct {
+	Reason     string
+	RetryAfter time.Duration
 }
+
+func (e *RefusalError) Error() string { return e.Reason }
+
+func newRefusal(reason string) error { return &RefusalError{reason, maxFreshWait} }
 
 // remoteLoop holds a client's permits for one event loop of a node, and the calls that wait for one.
 // A call takes mutex only to wait, so neither refused nor admitted calls queue for it.
 type remoteLoop struct {
-	router    *Router
+	table     *Table
 	node      *remoteNode
 	loopCount uint32
 	// freeCount is the number of permits that the client may assume, and isFull is set if
@@ -67,7 +74,7 @@ type remoteLoop struct {
 	excess       excessDetector
 
 	// queryPacer spaces the queries for leaders while the loop is silent.
-	queryPacer probePacer
+	queryPacer probing.Pacer
 
 	mutex        sync.Mutex
 	fresh, stale permitQueue
@@ -92,7 +99,7 @@ type waiterList []*permitWaiter
 type permitWaiter struct {
 	mailbox     platform.Mailbox
 	partitionID uint64
-	// startTime is that of Permits.
+	// startTime is that of Set.
 	startTime                     time.Duration
 	joinTime, staleTime, deadline time.Duration
 	hasOtherPermit                bool
@@ -106,8 +113,8 @@ type permitWaiter struct {
 	err                error
 }
 
-func newRemoteLoop(router *Router, node *remoteNode, loopCount uint32) *remoteLoop {
-	l := &remoteLoop{router: router, node: node, loopCount: loopCount}
+func newRemoteLoop(table *Table, node *remoteNode, loopCount uint32) *remoteLoop {
+	l := &remoteLoop{table: table, node: node, loopCount: loopCount}
 	l.fresh.loop, l.stale.loop = l, l
 	l.freeCount.Store(assumedPermitCount)
 	return l
@@ -128,7 +135,7 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	l.freeCount.Store(freeCount)
 	l.isFull.Store(freeCount <= 1)
 	l.hasLongQueue.Store(response.HasLongPermitQueue)
-	now := l.router.platform.GetMonotonicTime()
+	now := l.table.platform.GetMonotonicTime()
 	l.answerTime.Store(int64(now))
 	var overloadEndTime time.Duration
 	if response.HasLastingOverload {
@@ -149,7 +156,7 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 func (l *remoteLoop) observeCompletion(response *api.Response) {
 	l.observeWindow(response)
 	if response.FreePermitCount > 1 && l.fresh.count.Load() > 0 && l.fresh.transit.isLimiting.Load() {
-		l.excess.recordGrants(1, l.router.platform.GetMonotonicTime())
+		l.excess.recordGrants(1, l.table.platform.GetMonotonicTime())
 		l.fresh.distributePermits(1, api.Permit_PERMIT_ASSUMED)
 	}
 }
@@ -191,7 +198,7 @@ func (l *remoteLoop) checkQueueLength(now, maxWait time.Duration) (err error) {
 		err = errLastingOverload
 	case l.excess.isLastingFor(maxWait, now):
 		err = errLatePermit
-	case l.router.loops.waiterCount.Load() >= maxWaiterCount:
+	case l.table.waiterCount.Load() >= maxWaiterCount:
 		err = errQueueFull
 	default:
 		return nil
@@ -203,14 +210,14 @@ func (l *remoteLoop) checkQueueLength(now, maxWait time.Duration) (err error) {
 
 func (l *remoteLoop) countRefusal() {
 	l.refusedCount.Add(1)
-	l.router.overloadCount.Add(1)
+	l.table.refusalCount.Add(1)
 }
 
 func (l *remoteLoop) addWaiter(w *permitWaiter) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.joiningCount.Add(-1)
-	l.router.loops.waiterCount.Add(-1)
+	l.table.waiterCount.Add(-1)
 	oldest := l.fresh.waiters.findNext(false)
 	switch {
 	case w.joinTime >= w.staleTime:
@@ -295,7 +302,7 @@ func (w *permitWaiter) leaveQueue() {
 	if q := w.queue; q != nil {
 		w.queue = nil
 		q.count.Add(-1)
-		q.loop.router.loops.waiterCount.Add(-1)
+		q.loop.table.waiterCount.Add(-1)
 	}
 }
 
@@ -329,10 +336,10 @@ func (q *permitQueue) pushWaiter(w *permitWaiter) {
 		q.waiters = append(q.waiters, w)
 	}
 	q.count.Add(1)
-	q.loop.router.loops.waiterCount.Add(1)
+	q.loop.table.waiterCount.Add(1)
 	if !q.isRequesting {
 		q.isRequesting = true
-		q.loop.router.platform.Go(q.requestPermits)
+		q.loop.table.platform.Go(q.requestPermits)
 	}
 }
 
@@ -347,7 +354,7 @@ func (q *permitQueue) distributeInOrder(count int64, permit api.Permit, isComple
 	l := q.loop
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now := l.router.platform.GetMonotonicTime()
+	now := l.table.platform.GetMonotonicTime()
 	l.demoteStaleWaiters(now)
 	for isNewestFirst := q == &l.fresh && !isCompleteGrant && l.isNewestFirst(now); count > 0 && q.count.Load() > 0; count-- {
 		q.findNext(isNewestFirst).endWait(permit, nil)

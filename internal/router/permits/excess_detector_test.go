@@ -1,4 +1,4 @@
-package router
+package permits
 
 import (
 	"sync"
@@ -18,7 +18,7 @@ const grantSize, grantInterval = 40, 10 * time.Millisecond
 // saturatedLeader is the network of partition 1, whose leader reports no lasting overload.
 type saturatedLeader struct {
 	platform.Network
-	router *Router
+	table  *Table
 	script *platformtest.Script
 	calls  sync.WaitGroup
 
@@ -35,12 +35,12 @@ type saturatedMailbox struct {
 }
 
 func runWithSaturatedLeader(t *testing.T, body func(*testing.T, *saturatedLeader)) {
-	runWithFullLoops(t, func(t *testing.T, r *Router, script *platformtest.Script) {
+	runWithFullLoops(t, func(t *testing.T, table *Table, script *platformtest.Script) {
 		script.SetFallback(func(_ string, request *api.Request) *api.Response {
 			return newGrant(min(request.GetAcquirePermits().GetCount(), grantSize))
 		})
-		leader := &saturatedLeader{Network: r.network, router: r, script: script, grantTime: time.Now()}
-		r.network = leader
+		leader := &saturatedLeader{Network: table.network, table: table, script: script, grantTime: time.Now()}
+		table.network = leader
 		defer leader.calls.Wait()
 		body(t, leader)
 	})
@@ -69,7 +69,7 @@ func (l *saturatedLeader) addBusyTime(duration time.Duration) time.Duration {
 
 func (l *saturatedLeader) acquirePermit(timeout time.Duration) {
 	startTime := l.script.GetMonotonicTime()
-	err := acquireAll(l.script.GetContext(), l.router.NewPermits(startTime+timeout), 1)
+	err := acquireAll(l.script.GetContext(), l.table.NewSet(startTime+timeout), 1)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err != nil {
@@ -86,7 +86,7 @@ func (l *saturatedLeader) offerLoad(factor float64, duration, timeout time.Durat
 			l.calls.Go(func() { l.acquirePermit(timeout) })
 		}
 		time.Sleep(grantInterval)
-		maxWaitingCount = max(maxWaitingCount, int(l.router.loops.waiterCount.Load()))
+		maxWaitingCount = max(maxWaitingCount, int(l.table.waiterCount.Load()))
 	}
 	return maxWaitingCount
 }
@@ -96,7 +96,7 @@ func TestExcessKeepsQueueShortAcrossSwitch(t *testing.T) {
 		runWithSaturatedLeader(t, func(t *testing.T, l *saturatedLeader) {
 			l.offerLoad(3, timeout+200*time.Millisecond, timeout)
 			require.Less(t, l.offerLoad(3, 200*time.Millisecond, timeout), 2*shortQueueLength, "waiting calls with timeout %v", timeout)
-			moveLeader(l.router, 1, 3)
+			moveLeader(l.table, 3)
 			require.Less(t, l.offerLoad(3, time.Second, timeout), 2*shortQueueLength, "waiting calls with timeout %v after the switch", timeout)
 		})
 	}

@@ -1,4 +1,4 @@
-package router
+package permits
 
 import (
 	"sync"

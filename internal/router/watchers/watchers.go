@@ -1,4 +1,5 @@
-package router
+// Package watchers wakes the calls that wait for a change of the route cache.
+package watchers
 
 import (
 	"sync"
@@ -6,22 +7,23 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
-// watcherList holds the mailboxes that wait for a change of the cache. It has its
+// List holds the mailboxes that wait for a change of the cache. It has its
 // own mutex, because under overload nearly every call joins one, and each write
 // lock of the cache blocks all lookups. See journal/overload.md.
-type watcherList struct {
+type List struct {
 	mutex       sync.Mutex
-	first, last *watcher
+	first, last *Watcher
 }
 
-type watcher struct {
+// Watcher is an element of a List.
+type Watcher struct {
 	mailbox        platform.Mailbox
-	previous, next *watcher
+	previous, next *Watcher
 }
 
-// add allocates before it locks, since an allocation may wait for the garbage collector.
-func (w *watcherList) add(mailbox platform.Mailbox) *watcher {
-	added := &watcher{mailbox: mailbox}
+// Add allocates before it locks, since an allocation may wait for the garbage collector.
+func (w *List) Add(mailbox platform.Mailbox) *Watcher {
+	added := &Watcher{mailbox: mailbox}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if added.previous = w.last; w.last == nil {
@@ -33,8 +35,8 @@ func (w *watcherList) add(mailbox platform.Mailbox) *watcher {
 	return added
 }
 
-// remove must be called once for each result of add.
-func (w *watcherList) remove(removed *watcher) {
+// Remove must be called once for each result of Add.
+func (w *List) Remove(removed *Watcher) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if removed.previous == nil {
@@ -50,7 +52,8 @@ func (w *watcherList) remove(removed *watcher) {
 	removed.previous, removed.next = nil, nil
 }
 
-func (w *watcherList) wakeAll() {
+// WakeAll wakes the mailboxes in the order of their addition.
+func (w *List) WakeAll() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for current := w.first; current != nil; current = current.next {

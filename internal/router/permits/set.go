@@ -1,12 +1,10 @@
-package router
+package permits
 
 import (
 	"cmp"
 	"context"
 	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -19,12 +17,14 @@ const (
 	// maxReservedTime bounds the part of a call's remaining time, otherwise half, that is kept
 	// for its execution. A commit that began later might end with an unknown outcome.
 	maxReservedTime = time.Second
+	// waiterCheckInterval is the timer of a waiting call, which a permit or a new leader wakes.
+	waiterCheckInterval = time.Minute
 )
 
-// Permits acquires the permits of one transaction's first requests, or of one read. The caller
+// Set acquires the permits of one transaction's first requests, or of one read. The caller
 // sends none of them before it has all, so it holds no lock while it waits. See journal/admission.md.
-type Permits struct {
-	router *Router
+type Set struct {
+	table *Table
 	// deadline is the caller's, or 0 for none.
 	deadline time.Duration
 	// startTime is that of the first wait, plus the time spent waiting for failed leaders.
@@ -47,26 +47,26 @@ type heldPermit struct {
 	passNumber int
 }
 
-// NewPermits returns an empty set for requests that must end by deadline.
-func (r *Router) NewPermits(deadline time.Duration) Permits {
-	return Permits{router: r, deadline: deadline}
+// NewSet returns an empty set for requests that must end by deadline.
+func (t *Table) NewSet(deadline time.Duration) Set {
+	return Set{table: t, deadline: deadline}
 }
 
 // StartPass reports whether the caller must call Acquire for each of its partitions. It must do
 // so again after a wait, during which leaders may have moved to loops that have granted nothing.
-func (s *Permits) StartPass() (isNeeded bool) {
+func (s *Set) StartPass() (isNeeded bool) {
 	isNeeded, s.isCurrent = !s.isCurrent, true
 	s.passNumber++
 	return isNeeded
 }
 
 // Acquire returns the permit for a request to a partition. One permit covers all partitions of
-// a loop. If none is available in time, it returns an OVERLOADED with IsQueueRefusal. After any
+// a loop. If none is available in time, it returns a *RefusalError. After any
 // error, the permits of earlier calls are void.
-func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, error) {
-	p := s.router.cache.findPartition(partitionID)
-	for hasMoved := false; p != nil && !p.outage.isUnavailable.Load(); hasMoved = true {
-		loop := s.router.loops.getLeaderLoop(p, partitionID)
+func (s *Set) Acquire(ctx context.Context, partitionID uint64) (api.Permit, error) {
+	p := s.table.routes.FindPartition(partitionID)
+	for hasMoved := false; p != nil && !p.IsUnavailable(); hasMoved = true {
+		loop := s.table.getLeaderLoop(p, partitionID)
 		if held := s.findPermit(loop); held != nil {
 			if held.passNumber == s.passNumber {
 				break
@@ -76,12 +76,12 @@ func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, 
 		}
 		permit, err := loop.takeFreePermit(), error(nil)
 		if permit == api.Permit_PERMIT_UNSPECIFIED {
-			startTime := s.router.platform.GetMonotonicTime()
+			startTime := s.table.platform.GetMonotonicTime()
 			if !hasMoved {
 				loop.excess.recordArrival(startTime)
 			}
 			permit, err = s.waitForPermit(ctx, loop, p, partitionID)
-			s.waitDuration += s.router.platform.GetMonotonicTime() - startTime
+			s.waitDuration += s.table.platform.GetMonotonicTime() - startTime
 			s.isCurrent = false
 		}
 		if err != nil {
@@ -97,9 +97,9 @@ func (s *Permits) Acquire(ctx context.Context, partitionID uint64) (api.Permit, 
 }
 
 // GetWaitDuration returns how long the calls of Acquire have waited.
-func (s *Permits) GetWaitDuration() time.Duration { return s.waitDuration }
+func (s *Set) GetWaitDuration() time.Duration { return s.waitDuration }
 
-func (s *Permits) findPermit(loop *remoteLoop) *heldPermit {
+func (s *Set) findPermit(loop *remoteLoop) *heldPermit {
 	if s.first.loop == loop {
 		return &s.first
 	}
@@ -109,7 +109,7 @@ func (s *Permits) findPermit(loop *remoteLoop) *heldPermit {
 	return nil
 }
 
-func (s *Permits) recordPermit(held heldPermit) {
+func (s *Set) recordPermit(held heldPermit) {
 	if s.first.loop == nil {
 		s.first = held
 	} else {
@@ -121,7 +121,7 @@ func (s *Permits) recordPermit(held heldPermit) {
 }
 
 // returnPermits passes the granted permits to other calls.
-func (s *Permits) returnPermits() {
+func (s *Set) returnPermits() {
 	for _, held := range append(s.others, s.first) {
 		if held.permit == api.Permit_PERMIT_GRANTED {
 			held.loop.fresh.distributePermits(1, held.permit)
@@ -130,8 +130,8 @@ func (s *Permits) returnPermits() {
 }
 
 // getWaitDeadline returns when the call is refused unless it has all permits.
-func (s *Permits) getWaitDeadline(ctx context.Context) time.Duration {
-	deadline := getEarlierDeadline(s.deadline, s.router.GetDeadline(ctx))
+func (s *Set) getWaitDeadline(ctx context.Context) time.Duration {
+	deadline := getEarlierDeadline(s.deadline, s.table.routes.GetDeadline(ctx))
 	if deadline == 0 {
 		return math.MaxInt64
 	}
@@ -139,9 +139,9 @@ func (s *Permits) getWaitDeadline(ctx context.Context) time.Duration {
 }
 
 // waitForPermit returns neither a permit nor an error once p no longer belongs to loop.
-func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partition, partitionID uint64) (api.Permit, error) {
-	r := s.router
-	now := r.platform.GetMonotonicTime()
+func (s *Set) waitForPermit(ctx context.Context, loop *remoteLoop, p Partition, partitionID uint64) (api.Permit, error) {
+	t := s.table
+	now := t.platform.GetMonotonicTime()
 	s.startTime, s.staleTime = cmp.Or(s.startTime, now), cmp.Or(s.staleTime, now+maxFreshWait)
 	deadline := s.getWaitDeadline(ctx)
 	if s.grantedCount == 0 {
@@ -151,21 +151,21 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 	}
 	// The limits must also count the calls that wait for a mutex on their way into the queue.
 	loop.joiningCount.Add(1)
-	r.loops.waiterCount.Add(1)
+	t.waiterCount.Add(1)
 	w := &permitWaiter{
-		mailbox: r.network.NewMailbox(), partitionID: partitionID, startTime: s.startTime, joinTime: now,
+		mailbox: t.network.NewMailbox(), partitionID: partitionID, startTime: s.startTime, joinTime: now,
 		staleTime: s.staleTime, deadline: deadline, hasOtherPermit: s.grantedCount > 0,
 	}
 	defer w.mailbox.Close()
-	defer p.watchers.remove(p.watchers.add(w.mailbox))
-	for loop.addWaiter(w); !w.hasEnded.Load(); now = r.platform.GetMonotonicTime() {
-		switch err := r.CheckUsable(ctx); {
+	defer p.GetWatchers().Remove(p.GetWatchers().Add(w.mailbox))
+	for loop.addWaiter(w); !w.hasEnded.Load(); now = t.platform.GetMonotonicTime() {
+		switch err := t.routes.CheckUsable(ctx); {
 		case err != nil:
 			loop.cancelWait(w, err)
 		case now >= w.deadline:
 			loop.cancelWait(w, errLatePermit)
-		case r.loops.getLeaderLoop(p, partitionID) != loop || p.outage.isUnavailable.Load():
-			r.loops.getLeaderLoop(p, partitionID).excess.inheritExcess(&loop.excess, now)
+		case t.getLeaderLoop(p, partitionID) != loop || p.IsUnavailable():
+			t.getLeaderLoop(p, partitionID).excess.inheritExcess(&loop.excess, now)
 			if loop.cancelWait(w, nil); !loop.isFull.Load() {
 				// The wait for a failed leader says nothing about the load of its successor.
 				s.staleTime = 0
@@ -175,7 +175,7 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 			// This returns once the wakeup is complete.
 			loop.cancelWait(w, nil)
 		default:
-			w.mailbox.Receive(ctx, min(w.deadline-now, parkedCheckInterval))
+			w.mailbox.Receive(ctx, min(w.deadline-now, waiterCheckInterval))
 		}
 	}
 	if w.permit != api.Permit_PERMIT_UNSPECIFIED && now >= w.deadline {
@@ -187,52 +187,5 @@ func (s *Permits) waitForPermit(ctx context.Context, loop *remoteLoop, p *partit
 }
 
 func getEarlierDeadline(first, second time.Duration) time.Duration {
-	if first == 0 {
-		return second
-	}
-	return limitToDeadline(first, second)
-}
-
-// loopTable holds the event loops of all nodes that a client has used. Node 0 stands for
-// every unknown leader.
-type loopTable struct {
-	router *Router
-	// waiterCount is the number of calls in all queues.
-	waiterCount atomic.Int64
-
-	mutex sync.Mutex
-	nodes map[uint64]*remoteNode
-}
-
-type remoteNode struct {
-	id uint64
-	// loopCount is 0 until the node has reported it.
-	loopCount atomic.Uint32
-	// loops is indexed by loop count and loop index, since a restart can change the former.
-	loops map[[2]uint32]*remoteLoop
-}
-
-func (t *loopTable) getLeaderLoop(p *partition, partitionID uint64) *remoteLoop {
-	return t.getLoop(p, partitionID, p.route.Load().LeaderId)
-}
-
-// getLoop takes no mutex while the leader of p stays the same.
-func (t *loopTable) getLoop(p *partition, partitionID, nodeID uint64) *remoteLoop {
-	if loop := p.loop.Load(); loop != nil && loop.node.id == nodeID && loop.loopCount == loop.node.loopCount.Load() {
-		return loop
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	node := t.nodes[nodeID]
-	if node == nil {
-		node = &remoteNode{id: nodeID, loops: map[[2]uint32]*remoteLoop{}}
-		t.nodes[nodeID] = node
-	}
-	loopCount := node.loopCount.Load()
-	key := [2]uint32{loopCount, uint32(partitionID % uint64(max(loopCount, 1)))}
-	if node.loops[key] == nil {
-		node.loops[key] = newRemoteLoop(t.router, node, loopCount)
-	}
-	p.loop.Store(node.loops[key])
-	return node.loops[key]
+	return min(cmp.Or(first, second), cmp.Or(second, first))
 }

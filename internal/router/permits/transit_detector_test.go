@@ -1,4 +1,4 @@
-package router
+package permits
 
 import (
 	"testing"
@@ -29,17 +29,17 @@ func TestCompletionAdmitsOneWaiterOfDistantUncongestedLoop(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			runWithFullLoops(t, func(t *testing.T, r *Router, script *platformtest.Script) {
+			runWithFullLoops(t, func(t *testing.T, table *Table, script *platformtest.Script) {
 				script.SetFallback(func(string, *api.Request) *api.Response { return nil })
 				for index, roundTrip := range testCase.roundTrips {
-					getTestLoop(r, 1).fresh.transit.recordRoundTrip(roundTrip, time.Duration(index)*roundTripPeriod)
+					getTestLoop(table, 1).fresh.transit.recordRoundTrip(roundTrip, time.Duration(index)*roundTripPeriod)
 				}
 				results := make(chan error, waiterCount)
 				for range waiterCount {
-					go func() { results <- acquireAll(script.GetContext(), r.NewPermits(0), 1) }()
+					go func() { results <- acquireAll(script.GetContext(), table.NewSet(0), 1) }()
 				}
 				synctest.Wait()
-				getTestLoop(r, 1).observeCompletion(&api.Response{LoopCount: 1, FreePermitCount: testCase.freeCount})
+				getTestLoop(table, 1).observeCompletion(&api.Response{LoopCount: 1, FreePermitCount: testCase.freeCount})
 				synctest.Wait()
 				require.Len(t, results, testCase.expectedCount)
 				for range testCase.expectedCount {

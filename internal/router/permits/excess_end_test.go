@@ -1,4 +1,4 @@
-package router
+package permits
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ func TestCompleteGrantEndsExcess(t *testing.T) {
 	runWithSaturatedLeader(t, func(t *testing.T, l *saturatedLeader) {
 		const timeout = time.Second
 		l.offerLoad(4, 1500*time.Millisecond, timeout)
-		excess := &getTestLoop(l.router, 1).excess
+		excess := &getTestLoop(l.table, 1).excess
 		require.True(t, excess.isLastingFor(timeout/2, l.script.GetMonotonicTime()))
 		l.script.SetFallback(func(_ string, request *api.Request) *api.Response {
 			return newGrant(request.GetAcquirePermits().GetCount())

@@ -1,4 +1,4 @@
-package router
+package permits
 
 import (
 	"math"
@@ -6,18 +6,19 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 const (
 	// minQueryDelay is how long a full loop may be silent before other nodes are asked whether it
 	// has been replaced. No failover after a silence ends sooner.
-	minQueryDelay = 4 * silenceInterval
+	minQueryDelay = 4 * probing.SilenceInterval
 	// leaderQueryTag marks such a query. The tag of an AcquirePermits is its count.
 	leaderQueryTag = 0
 	// windowQueryTag marks an AcquirePermits with the count 0, which a loop answers at once.
 	windowQueryTag = math.MaxUint64
-	// windowQueryDelay is the part of a silenceInterval after which that is sent.
-	windowQueryDelay = silenceInterval / 4
+	// windowQueryDelay is the part of a probing.SilenceInterval after which that is sent.
+	windowQueryDelay = probing.SilenceInterval / 4
 )
 
 // planRequest returns the next AcquirePermits, or nil if pendingCount of them suffice. A long
@@ -26,7 +27,7 @@ const (
 func (q *permitQueue) planRequest(pendingCount int) (request *api.Request, isRequesting bool) {
 	l := q.loop
 	l.mutex.Lock()
-	l.demoteStaleWaiters(l.router.platform.GetMonotonicTime())
+	l.demoteStaleWaiters(l.table.platform.GetMonotonicTime())
 	count, next := int(q.count.Load()), q.findNext(false)
 	isRequesting = count+pendingCount > 0
 	q.isRequesting = isRequesting
@@ -40,31 +41,31 @@ func (q *permitQueue) planRequest(pendingCount int) (request *api.Request, isReq
 
 // requestPermits asks the node for permits until q is empty.
 func (q *permitQueue) requestPermits() {
-	r := q.loop.router
+	t := q.loop.table
 	for failureCount := 1; !q.exchangeRequests(); failureCount++ {
-		_ = r.platform.Sleep(r.background, r.GetBackoff(failureCount)) // The next exchange notices the end.
+		_ = t.platform.Sleep(t.background, t.routes.GetBackoff(failureCount)) // The next exchange notices the end.
 	}
 }
 
 // exchangeRequests returns once q is empty or a request has failed. While the node is unreachable
 // or silent, it lets some calls proceed, which find its successors.
 func (q *permitQueue) exchangeRequests() (isEmpty bool) {
-	l, r := q.loop, q.loop.router
-	address := r.cache.getAddress(l.node.id)
-	mailbox := r.network.NewMailbox()
+	l, t := q.loop, q.loop.table
+	address := t.routes.GetAddress(l.node.id)
+	mailbox := t.network.NewMailbox()
 	defer mailbox.Close()
 	var queryTime time.Duration
 	var isWindowQueried bool
 	var partitionID uint64
-	answerTime := r.platform.GetMonotonicTime()
+	answerTime := t.platform.GetMonotonicTime()
 	// sendTimes are those of the pending AcquirePermits, which a loop answers in order.
 	var sendTimes []time.Duration
-	for r.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay {
+	for t.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay {
 		request, isRequesting := q.planRequest(len(sendTimes))
 		switch {
 		case !isRequesting:
 			return true
-		case r.isClosed.Load():
+		case t.routes.CheckUsable(t.background) != nil:
 			q.distributePermits(math.MaxInt64, api.Permit_PERMIT_ASSUMED)
 			return false
 		case address == "":
@@ -72,10 +73,10 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			return false
 		case request != nil:
 			mailbox.Send(address, uint64(request.GetAcquirePermits().Count), request)
-			sendTimes, partitionID = append(sendTimes, r.platform.GetMonotonicTime()), request.PartitionId
+			sendTimes, partitionID = append(sendTimes, t.platform.GetMonotonicTime()), request.PartitionId
 			continue
 		}
-		checkInterval, needsWindowQuery := silenceInterval, q == &l.fresh && !l.isFull.Load() && !isWindowQueried
+		checkInterval, needsWindowQuery := probing.SilenceInterval, q == &l.fresh && !l.isFull.Load() && !isWindowQueried
 		switch {
 		case q == &l.stale || l.hasLongQueue.Load():
 			checkInterval = maxFreshWait
@@ -84,11 +85,11 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 		case !l.isFull.Load():
 			checkInterval -= windowQueryDelay
 		}
-		delivery, ok := mailbox.Receive(r.background, checkInterval)
-		switch response, now := delivery.Response, r.platform.GetMonotonicTime(); {
+		delivery, ok := mailbox.Receive(t.background, checkInterval)
+		switch response, now := delivery.Response, t.platform.GetMonotonicTime(); {
 		case ok && delivery.Tag == leaderQueryTag:
-			r.cache.observeResponse(response)
-			l.queryPacer.recordResponse(now - queryTime)
+			t.routes.ObserveResponse(response)
+			l.queryPacer.RecordResponse(now - queryTime)
 		case ok && delivery.Tag == windowQueryTag:
 			if response.GetLoopCount() != 0 {
 				l.observeWindow(response)
@@ -121,7 +122,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			isWindowQueried = false
 			l.excess.recordGrants(assumedPermitCount, now)
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-		case q == &l.fresh && now-answerTime >= minQueryDelay && !l.hasLongQueue.Load() && l.queryPacer.acquire(now):
+		case q == &l.fresh && now-answerTime >= minQueryDelay && !l.hasLongQueue.Load() && l.queryPacer.AcquireProbe(now):
 			queryTime = now
 			q.queryLeaders(mailbox)
 		}
@@ -133,19 +134,15 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 // queryLeaders asks another replica of the next waiter's partition for all leaders that it knows.
 // The waiters follow any change.
 func (q *permitQueue) queryLeaders(mailbox platform.Mailbox) {
-	l, r := q.loop, q.loop.router
+	l, t := q.loop, q.loop.table
 	l.mutex.Lock()
 	next := q.findNext(false)
 	l.mutex.Unlock()
 	if next == nil {
 		return
 	}
-	route := r.GetRoute(next.partitionID)
-	nodeID := r.selectReplica(route, 0)
-	if nodeID == l.node.id {
-		nodeID = r.selectReplica(route, nodeID)
-	}
-	if address := r.cache.getAddress(nodeID); address != "" {
-		mailbox.Send(address, leaderQueryTag, newRoutesRequest(&api.GetRoutes{LocalLeaders: true}))
+	nodeID := t.routes.SelectOtherReplica(next.partitionID, l.node.id)
+	if address := t.routes.GetAddress(nodeID); address != "" {
+		mailbox.Send(address, leaderQueryTag, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{LocalLeaders: true}}})
 	}
 }

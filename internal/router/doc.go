@@ -1,0 +1,28 @@
+// Package router finds partitions and delivers requests to their leaders.
+//
+// A Router caches routes and is safe for concurrent use. A Batch drives calls
+// on its caller's goroutine, and resends each until a leader answers, so every
+// request must be idempotent. All blocking goes through a platform.Platform.
+//
+// A span is an immutable api.Descriptor with only the ID, the range generation
+// and the range that the cache attributes to the partition. Cached spans never
+// overlap. A deadline is a monotonic time of the platform, or 0 for none.
+//
+// # Routes and leaders
+//
+// Any node answers a lookup from its gossiped directory. Leaders are not gossiped, and a node
+// knows only those of its own replicas. A client learns them from redirects, asks a node for all
+// of its leaders once that node has redirected requests to two partitions, and asks every node
+// in Preload. While a leader is silent, the client asks the other replicas whether it has been
+// replaced, at the rate that package probing allows.
+//
+// # Outages
+//
+// An outage costs messages per partition, not per call. Once a client has found no leader of a
+// partition for 2 s, it parks the calls to that partition. One task searches for the leader about
+// every 100 ms, and then wakes the calls 4 ms apart.
+//
+// # Overload
+//
+// A transaction's first requests, and a read outside a snapshot, wait in package permits.
+package router

@@ -1,0 +1,42 @@
+package router
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router/permits"
+	"github.com/handoffdb/handoffdb/internal/router/watchers"
+)
+
+// NewPermits returns an empty set for requests that must end by deadline.
+func (r *Router) NewPermits(deadline time.Duration) permits.Set { return r.permits.NewSet(deadline) }
+
+// permitRoutes implements permits.Routes.
+type permitRoutes struct{ *Router }
+
+func (r permitRoutes) FindPartition(partitionID uint64) permits.Partition {
+	if p := r.cache.findPartition(partitionID); p != nil {
+		return p
+	}
+	return nil
+}
+
+func (r permitRoutes) GetAddress(nodeID uint64) string { return r.cache.getAddress(nodeID) }
+
+func (r permitRoutes) ObserveResponse(response *api.Response) { r.cache.observeResponse(response) }
+
+func (r permitRoutes) SelectOtherReplica(partitionID, excludedID uint64) uint64 {
+	route := r.GetRoute(partitionID)
+	nodeID := r.selectReplica(route, 0)
+	if nodeID == excludedID {
+		nodeID = r.selectReplica(route, nodeID)
+	}
+	return nodeID
+}
+
+// The following methods implement permits.Partition.
+
+func (p *partition) GetLeaderID() uint64              { return p.route.Load().LeaderId }
+func (p *partition) IsUnavailable() bool              { return p.outage.isUnavailable.Load() }
+func (p *partition) GetWatchers() *watchers.List      { return &p.watchers }
+func (p *partition) GetLoopCache() *permits.LoopCache { return &p.loopCache }
