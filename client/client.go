@@ -21,6 +21,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // DefaultTransactionTimeout applies if Config.TransactionTimeout is 0.
@@ -53,15 +54,15 @@ type Client struct {
 	config   Config
 	platform platform.Platform
 	router   *router.Router
-	renewer  renewer
-	releaser releaser
-	unpinner releaser
 	counters counters
-	// background bounds the client's background tasks, and ends in Close.
-	background     context.Context
-	stopBackground context.CancelFunc
 
-	unanswered unansweredStatements
+	// cluster serves the background tasks, which stopBackground ends.
+	cluster            txnclient.Cluster
+	stopBackground     context.CancelFunc
+	renewer            *txnclient.Renewer
+	releaser, unpinner *txnclient.Releaser
+
+	unanswered txnclient.UnansweredStatements
 }
 
 // Connect contacts the cluster. It fails once every endpoint has failed, or when
@@ -78,11 +79,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config, platform: platform.FromContext(ctx), router: routes}
-	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.counters.aborts = map[string]uint64{}
-	c.renewer.client = c
-	c.releaser.client, c.releaser.openBatches = c, map[spanKey]*releaseBatch{}
-	c.unpinner.client, c.unpinner.openBatches = c, map[spanKey]*releaseBatch{}
+	c.cluster = txnclient.Cluster{Platform: c.platform, Router: routes}
+	c.cluster.Background, c.stopBackground = context.WithCancel(context.Background())
+	c.renewer, c.releaser, c.unpinner = txnclient.NewRenewer(c.cluster), txnclient.NewReleaser(c.cluster), txnclient.NewReleaser(c.cluster)
 	return c, nil
 }
 
@@ -109,9 +109,9 @@ func validateTimeout(timeout time.Duration) error {
 // timeout if they use WithoutIdleExpiry. Close first waits up to a second for the
 // acknowledgement of recent rollbacks and closed snapshots.
 func (c *Client) Close() error {
-	deadline := c.platform.GetMonotonicTime() + releaseTimeout
-	c.releaser.flushReleases(deadline)
-	c.unpinner.flushReleases(deadline)
+	deadline := c.platform.GetMonotonicTime() + txnclient.ReleaseTimeout
+	c.releaser.FlushReleases(deadline)
+	c.unpinner.FlushReleases(deadline)
 	c.router.Close()
 	c.stopBackground()
 	return nil

@@ -9,12 +9,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // commitRenewalDelay suspends a transaction's renewals after Commit, whose requests
 // renew its contexts. A queued commit would otherwise add to the load that delays it.
 // The child of a split, which receives no request at first, survives one lost renewal.
-const commitRenewalDelay = renewalInterval
+const commitRenewalDelay = txnclient.RenewalInterval
 
 // commitState is the progress of a transaction's commit.
 type commitState struct {
@@ -71,7 +72,7 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 		t.finishCommitted()
 		return nil
 	case t.isCommitSent && t.outcome == nil:
-		err = t.settleOutcome(ctx, reason)
+		err = t.forceOutcome(ctx, reason)
 	default:
 		err = t.abort(reason)
 	}
@@ -83,11 +84,9 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 
 func (t *Txn) postponeRenewals() {
 	startTime := t.client.platform.GetMonotonicTime() + commitRenewalDelay
-	t.client.renewer.mutex.Lock()
-	defer t.client.renewer.mutex.Unlock()
 	for _, p := range t.participants {
 		if p.registration != nil {
-			p.registration.startTime = startTime
+			p.registration.PostponeRenewals(startTime)
 		}
 	}
 }
@@ -136,7 +135,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 		// A reader of several partitions logs its commit, which carries timestamps
 		// between them and so orders it against snapshots. So does one that has resent its first
 		// statement: the other copy may arrive late, or a failed leader may have listed its ID.
-		ReadOnly: !t.hasWrites && !t.isIDRequested && !p.needsFence && len(t.participants) == 1,
+		ReadOnly: !t.hasWrites && !t.isIDRequested && !p.needsAbortRecord && len(t.participants) == 1,
 	}
 	commit.AcceptsRecordRequest = commit.ReadOnly
 	for _, operation := range p.operations {
@@ -195,9 +194,9 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 	return nil
 }
 
-// settleOutcome asks the home partition for the outcome, after the client gave up on the
+// forceOutcome asks the home partition for the outcome, after the client gave up on the
 // commit for reason.
-func (t *Txn) settleOutcome(ctx context.Context, reason error) error {
+func (t *Txn) forceOutcome(ctx context.Context, reason error) error {
 	outcome, err := t.client.queryOutcome(ctx, t.id, true, 0)
 	switch cause := errors.Unwrap(reason); {
 	case err != nil && errors.Is(cause, err):
@@ -276,9 +275,10 @@ func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome,
 		isInDoubt := p.call.Request != nil && !p.isAnswered() && (!isShed || p.call.IsResent())
 		// A logged abort of the only request, such as a failed condition, leaves no context.
 		if !p.isFirstCall || !p.vote.IsFinal() {
-			release := t.newRelease(p.needsFence || isInDoubt && p.isOpeningContext())
-			release.abortReceipt = outcome.AbortReceipt
-			c.releaser.addRelease(p.span, release)
+			c.releaser.AddRelease(p.span, txnclient.Release{
+				ID: t.id, Deadline: max(t.deadline, c.platform.GetMonotonicTime()) + api.IdleTimeout,
+				NeedsAbortRecord: p.needsAbortRecord || isInDoubt && p.isOpeningContext(), AbortReceipt: outcome.AbortReceipt,
+			})
 		}
 		c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)
 		// If the cached leader is dead, the context on its successor would keep its locks.
@@ -290,9 +290,9 @@ func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome,
 	}
 }
 
-// settleAndRelease asks for the final outcome, and releases the participants' locks
+// forceOutcomeAndRelease asks for the final outcome, and releases the participants' locks
 // unless it is a commit.
-func (t *Txn) settleAndRelease(ctx context.Context, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
+func (t *Txn) forceOutcomeAndRelease(ctx context.Context, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
 	outcome, err := t.client.queryOutcome(ctx, t.id, true, deadline)
 	switch outcome.GetState() {
 	case api.TransactionState_TRANSACTION_STATE_ABORTED:
@@ -313,7 +313,7 @@ func (t *Txn) endWithUnknownOutcome(cause error) error {
 	if !t.isDetached() && !errors.Is(cause, ErrOutcomeExpired) {
 		c.platform.Go(func() {
 			// After a failure, the contexts expire.
-			_, _ = t.settleAndRelease(c.background, participants, c.platform.GetMonotonicTime()+api.IdleTimeout)
+			_, _ = t.forceOutcomeAndRelease(c.cluster.Background, participants, c.platform.GetMonotonicTime()+api.IdleTimeout)
 		})
 	}
 	return t.end(&OutcomeUnknownError{t.id, cause})
@@ -323,7 +323,7 @@ func (t *Txn) endWithUnknownOutcome(cause error) error {
 func (t *Txn) end(err error) error {
 	for _, p := range t.participants {
 		if p.registration != nil {
-			t.client.renewer.unregister(p.registration)
+			t.client.renewer.RemoveRegistration(p.registration)
 		}
 	}
 	t.participants, t.err = nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // runScenarioWithIdentity is runScenario in a cluster that has an identity, and so takes
@@ -26,7 +27,7 @@ func runScenarioWithIdentity(t *testing.T, body func(*scenario)) {
 // newChildToken returns a transaction whose home is the child of splitFirstPartition.
 func newChildToken() (TransactionID, Token) {
 	id := api.NewTransactionID(1, 0, 3)
-	return id, sealToken(&api.TransactionToken{Id: id[:], TimeoutMs: 60_000, Participants: []*api.TokenParticipant{
+	return id, txnclient.EncodeToken(&api.TransactionToken{Id: id[:], TimeoutMs: 60_000, Participants: []*api.TokenParticipant{
 		{PartitionId: 3, RangeGeneration: 2, Start: []byte("f"), End: []byte("m")},
 	}})
 }
@@ -81,7 +82,7 @@ func TestDetachedCallThatCannotResumeHasUnknownOutcome(t *testing.T) {
 			return err
 		},
 		"invalid commit": func(ctx context.Context, c *Client) error {
-			return c.CommitDetached(ctx, sealToken(newTokenState()), Delete(nil))
+			return c.CommitDetached(ctx, txnclient.EncodeToken(newTokenState()), Delete(nil))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -118,7 +119,7 @@ func TestTokenWithUnconfirmedRangeIsAnsweredByItsHome(t *testing.T) {
 					}
 					return &api.Response{}
 				})
-				if err := s.client.CommitDetached(s.ctx, sealToken(state)); !testCase.isExpected(err) {
+				if err := s.client.CommitDetached(s.ctx, txnclient.EncodeToken(state)); !testCase.isExpected(err) {
 					s.Errorf("CommitDetached returned the unexpected error %T: %v", err, err)
 				}
 			})
@@ -131,7 +132,7 @@ func TestInvalidCallOfExpiredTransactionHasUnknownOutcome(t *testing.T) {
 		foreign := newTokenState()
 		foreign.ClusterIdentity = strings.Repeat("f", 32)
 		s.SetFallback(func(string, *api.Request) *api.Response { return expired })
-		for _, token := range []Token{sealToken(newTokenState()), sealToken(foreign)} {
+		for _, token := range []Token{txnclient.EncodeToken(newTokenState()), txnclient.EncodeToken(foreign)} {
 			_, _, executeErr := s.client.ExecuteDetached(s.ctx, token, &api.Statement{Keys: []*api.KeyRead{{}}})
 			for _, err := range []error{executeErr, s.client.CommitDetached(s.ctx, token, Delete(nil))} {
 				if cause := requireErrorType[*OutcomeUnknownError](s, err).Cause; !errors.Is(cause, ErrOutcomeExpired) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // maxStartOffset bounds how far the drift of a caller's clock can move a start time.
@@ -30,7 +31,7 @@ func (token Token) Derive(startOffset, age time.Duration) (Token, error) {
 	}
 	binary.BigEndian.PutUint64(state.Id, uint64(TransactionID(state.Id).StartTime()+int64(startOffset)))
 	state.Priority = max(state.Priority+int64(startOffset-min(age, api.MaxTimeout)), 0)
-	return sealToken(state), nil
+	return txnclient.EncodeToken(state), nil
 }
 
 // GetHomeSpan returns the ID, range and range generation of the transaction's home partition.

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/crc32"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // A detached transaction needs no state in a Client. Each call resumes it from a
@@ -22,13 +22,11 @@ import (
 //     than any statement from the same token. The home therefore ignores a commit
 //     whose token omits a statement.
 
-// maxDetachedResultBytes keeps a result and its token within the 4 MiB that gRPC
-// clients accept by default.
-const maxDetachedResultBytes = 4<<20 - 2*MaxTokenBytes
-
 // ErrCommitted reports a call of a Txn that has committed. For a detached transaction,
 // that is a statement, or an invalid or changed commit.
 var ErrCommitted = errors.New("transaction has already committed")
+
+var errStatementChanged = &InvalidError{"an earlier statement of the transaction is unanswered, and this call neither repeats nor includes it"}
 
 // BeginDetached starts a transaction that any Client of the cluster can continue,
 // as the gRPC gateway does. The partition of key becomes its home. previous is nil,
@@ -76,16 +74,16 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 	t.caller = platform.GetCaller(ctx)
 	// The digest keeps a different statement from passing as a resent one, whose
 	// writes a partition would skip. The lowest bit is left to the commit.
-	digest := crc32.Checksum(api.MustMarshal(statement), tokenChecksumTable)
+	digest := txnclient.ComputeChecksum(api.MustMarshal(statement))
 	sequence := (t.sequence>>api.StatementNumberShift+1)<<api.StatementNumberShift | uint64(digest&^1)
-	if c.unanswered.isOmitted(t.id, t.sequence, sequence) {
+	if c.unanswered.IsOmitted(t.id, t.sequence, sequence) {
 		return nil, nil, c.RefuseDetached(ctx, token, errStatementChanged)
 	}
 	t.sequence = sequence
-	c.unanswered.addStatement(t.id, sequence)
+	c.unanswered.AddStatement(t.id, sequence)
 	result, err := t.executeDetached(ctx, statement)
 	if err == nil {
-		c.unanswered.removeStatement(t.id, sequence)
+		c.unanswered.RemoveStatement(t.id, sequence)
 		if token, err = t.encodeToken(); err == nil {
 			if t.isResultDiscarded {
 				return nil, nil, &platform.DiscardedResultError{ByteCount: t.resultBytes + len(token)}
@@ -94,11 +92,11 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 		}
 	}
 	if _, isOverloaded := errors.AsType[*OverloadedError](err); !isOverloaded {
-		if err = t.settleOutcome(ctx, err); err == nil {
+		if err = t.forceOutcome(ctx, err); err == nil {
 			err = ErrCommitted
 		}
 		if t.outcome != nil {
-			c.unanswered.removeStatement(t.id, sequence)
+			c.unanswered.RemoveStatement(t.id, sequence)
 		}
 	}
 	return nil, nil, err
@@ -190,7 +188,7 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 	if _, err := t.validateOperations(operations); err != nil {
 		return c.RefuseDetached(ctx, token, err)
 	}
-	if c.unanswered.isOmitted(t.id, t.sequence, t.sequence+1) {
+	if c.unanswered.IsOmitted(t.id, t.sequence, t.sequence+1) {
 		return c.RefuseDetached(ctx, token, errStatementChanged)
 	}
 	t.sequence++
@@ -200,7 +198,7 @@ func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...
 		// node as much as the commit.
 		return t.endWithUnknownOutcome(err)
 	} else if err != nil {
-		return t.settleOutcome(ctx, err)
+		return t.forceOutcome(ctx, err)
 	}
 	return t.acceptCommit()
 }
@@ -291,7 +289,7 @@ func (c *Client) RollbackDetached(ctx context.Context, token Token) (Status, err
 	case err != nil:
 		return "", err
 	}
-	outcome, err := t.settleAndRelease(ctx, t.participants, 0)
+	outcome, err := t.forceOutcomeAndRelease(ctx, t.participants, 0)
 	if err != nil {
 		return "", err
 	}

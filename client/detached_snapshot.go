@@ -2,12 +2,11 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // SnapshotToken is the opaque state of a snapshot that any Client of the cluster can read.
@@ -24,11 +23,10 @@ func (c *Client) OpenDetachedSnapshot(ctx context.Context, start, end []byte, ti
 		SnapshotId: s.view.snapshotID, Timestamp: s.view.timestamp, Start: start, End: end,
 		TimeoutMs: api.ConvertToMilliseconds(timeout), ClusterIdentity: string(c.GetClusterIdentity()),
 	}
-	if len(s.spans) > 0 {
-		state.PinnedStart, state.PinnedEnd = s.spans[0].Start, s.spans[len(s.spans)-1].End
+	if len(s.pins.Spans) > 0 {
+		state.PinnedStart, state.PinnedEnd = s.pins.Spans[0].Start, s.pins.Spans[len(s.pins.Spans)-1].End
 	}
-	content := api.MustMarshal(state)
-	return binary.BigEndian.AppendUint32(content, crc32.Checksum(content, tokenChecksumTable)), nil
+	return txnclient.EncodeSnapshotToken(state), nil
 }
 
 // GetFromDetachedSnapshot is Snapshot.Get for the snapshot of token.
@@ -66,7 +64,7 @@ func (c *Client) CloseDetachedSnapshot(ctx context.Context, token SnapshotToken)
 	if err != nil || !api.IsBeforeEnd(state.Start, state.End) {
 		return err
 	}
-	if s.spans, err = c.router.LookupRange(ctx, state.PinnedStart, state.PinnedEnd, 0); err != nil {
+	if s.pins.Spans, err = c.router.LookupRange(ctx, state.PinnedStart, state.PinnedEnd, 0); err != nil {
 		return convertResponseError(err)
 	}
 	s.Close()
@@ -75,16 +73,14 @@ func (c *Client) CloseDetachedSnapshot(ctx context.Context, token SnapshotToken)
 
 // resumeSnapshot returns the snapshot of token, without its spans.
 func (c *Client) resumeSnapshot(token SnapshotToken) (*Snapshot, *api.SnapshotToken, error) {
-	state, contentBytes := &api.SnapshotToken{}, len(token)-crc32.Size
-	if contentBytes <= 0 || crc32.Checksum(token[:contentBytes], tokenChecksumTable) != binary.BigEndian.Uint32(token[contentBytes:]) ||
-		state.UnmarshalVT(token[:contentBytes]) != nil || state.SnapshotId == 0 {
-		return nil, nil, newInvalidError("snapshot token of %d bytes is malformed", len(token))
+	state, err := txnclient.DecodeSnapshotToken(token)
+	if err != nil {
+		return nil, nil, convertValidationError(err)
 	}
 	if state.ClusterIdentity != "" && state.ClusterIdentity != string(c.GetClusterIdentity()) {
 		return nil, nil, fmt.Errorf("%w: it belongs to the cluster with identity %.32q", ErrSnapshotExpired, state.ClusterIdentity)
 	}
-	return &Snapshot{
-		client: c, bounds: &api.Descriptor{Start: state.Start, End: state.End},
-		view: readView{snapshotID: state.SnapshotId, timestamp: state.Timestamp}, timeout: time.Duration(state.TimeoutMs) * time.Millisecond,
-	}, state, nil
+	s := c.newSnapshot(state.SnapshotId, state.Start, state.End, time.Duration(state.TimeoutMs)*time.Millisecond)
+	s.view.timestamp = state.Timestamp
+	return s, state, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 var undecided = &api.Response{Outcome: &api.Outcome{}}
@@ -37,7 +38,7 @@ func TestDetachedCommitTakesOneRoundTrip(t *testing.T) {
 		s.expect("p2 commit #3 epoch=21 [1 2]", newPreparedWith(20, 2, 1))
 		s.expect("p1 finish committed @20 [1 2]", nil)
 		s.expect("p2 finish committed @20 [1 2]", nil)
-		s.requireSuccess(s.client.CommitDetached(s.ctx, sealToken(newTokenState()), Put([]byte("a"), []byte("4"))))
+		s.requireSuccess(s.client.CommitDetached(s.ctx, txnclient.EncodeToken(newTokenState()), Put([]byte("a"), []byte("4"))))
 	})
 }
 
@@ -48,7 +49,7 @@ func TestDetachedCommitDistrustsVotesForAnotherParticipantList(t *testing.T) {
 		s.expect("p1 status settle", refused)
 		s.expect("p1 finish aborted", nil)
 		s.expect("p2 finish aborted", nil)
-		s.requireAborted(s.client.CommitDetached(s.ctx, sealToken(newTokenState())), ErrSettled)
+		s.requireAborted(s.client.CommitDetached(s.ctx, txnclient.EncodeToken(newTokenState())), ErrSettled)
 	})
 }
 
@@ -62,14 +63,14 @@ func TestDetachedCommitAsksHomeBeforeItAddsParticipant(t *testing.T) {
 			s.expect("p2 commit #3 [1 2] add(x+1)", newPreparedWith(20, 1, 2))
 			s.expect("p1 finish committed @20 [1 2]", nil)
 			s.expect("p2 finish committed @20 [1 2]", nil)
-			s.requireSuccess(s.client.CommitDetached(s.ctx, sealToken(state), Add([]byte("x"), 1)))
+			s.requireSuccess(s.client.CommitDetached(s.ctx, txnclient.EncodeToken(state), Add([]byte("x"), 1)))
 		})
 	})
 	t.Run("resent copy", func(t *testing.T) {
 		runScenario(t, func(s *scenario) {
 			s.expect("p1 status", newCommitted(20))
 			s.expect("p1 status settle", newCommitted(20))
-			s.requireSuccess(s.client.CommitDetached(s.ctx, sealToken(state), Add([]byte("x"), 1)))
+			s.requireSuccess(s.client.CommitDetached(s.ctx, txnclient.EncodeToken(state), Add([]byte("x"), 1)))
 		})
 	})
 }
@@ -93,7 +94,7 @@ func TestDetachedCallNeverAbortsWithoutTheHome(t *testing.T) {
 			others := record(s, nil)
 			ctx, cancel := context.WithTimeout(s.ctx, 50*time.Millisecond)
 			defer cancel()
-			_, _, err := s.client.ExecuteDetached(ctx, sealToken(newTokenState()), statement)
+			_, _, err := s.client.ExecuteDetached(ctx, txnclient.EncodeToken(newTokenState()), statement)
 			checkErrorType[*OutcomeUnknownError](s, err)
 			if synctest.Wait(); len(*others) > 0 {
 				s.Errorf("requests after the timeout are %q, expected none", *others)
@@ -103,7 +104,7 @@ func TestDetachedCallNeverAbortsWithoutTheHome(t *testing.T) {
 	t.Run("statement that arrives after the commit", func(t *testing.T) {
 		runScenario(t, func(s *scenario) {
 			others := record(s, newPrepared(9))
-			_, _, err := s.client.ExecuteDetached(s.ctx, sealToken(newTokenState()), statement)
+			_, _, err := s.client.ExecuteDetached(s.ctx, txnclient.EncodeToken(newTokenState()), statement)
 			if actual := strings.Join(*others, ","); !errors.Is(err, ErrCommitted) || actual != "n1 p1 status settle" {
 				s.Errorf("error is %v after requests %q, expected %v after one status query", err, actual, ErrCommitted)
 			}
@@ -122,7 +123,7 @@ func TestTokenFromNewerCacheRefreshesRoutes(t *testing.T) {
 		s.expect("p3/2 commit #3 [1 3] add(g+1)", newPreparedWith(20, 1, 3))
 		s.expect("p1 finish committed @20 [1 3]", nil)
 		s.expect("p3 finish committed @20 [1 3]", nil)
-		s.requireSuccess(s.client.CommitDetached(s.ctx, sealToken(state), Add([]byte("g"), 1)))
+		s.requireSuccess(s.client.CommitDetached(s.ctx, txnclient.EncodeToken(state), Add([]byte("g"), 1)))
 	})
 }
 
@@ -130,9 +131,9 @@ func TestMalformedTokenIsRefused(t *testing.T) {
 	modify := func(change func(*api.TransactionToken)) Token {
 		state := newTokenState()
 		change(state)
-		return sealToken(state)
+		return txnclient.EncodeToken(state)
 	}
-	valid := sealToken(newTokenState())
+	valid := txnclient.EncodeToken(newTokenState())
 	testCases := map[string]Token{
 		"empty":        nil,
 		"truncated":    valid[:len(valid)-1],

@@ -203,14 +203,14 @@ func (t *Txn) startCall(batch *router.Batch, p *participant) {
 	p.call.Request.Permit, p.permit = cmp.Or(p.permit, api.Permit_PERMIT_EXEMPT), api.Permit_PERMIT_UNSPECIFIED
 	batch.Start(&p.call)
 	if p.isFirstCall && t.expiresWhenIdle {
-		p.registration = t.client.renewer.register(t.id, p.span, t.deadline)
+		p.registration = t.client.renewer.RegisterTransaction(t.id, p.span, t.deadline)
 	}
 }
 
 // handleCall processes the completed call of p, and sends what follows from it.
 func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participant) error {
 	statement := p.call.Request.GetStatement()
-	p.needsFence = p.needsFence || p.isOpeningContext() && p.call.MayHaveExecutedOtherCopy()
+	p.needsAbortRecord = p.needsAbortRecord || p.isOpeningContext() && p.call.MayHaveExecutedOtherCopy()
 	var err error
 	code := router.GetErrorCode(p.call.Err)
 	isDenied := code == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED

@@ -20,7 +20,7 @@ func (t *Txn) listLossCounts(p *participant) []uint64 {
 // refreshLossCount takes the count from the answer to the first statement of p, so that a stale
 // route aborts nothing. A status query may have left a record on the home if the ID was exposed.
 func (t *Txn) refreshLossCount(p *participant, response *api.Response) {
-	mayHaveRecord := p == t.participants[0] && (t.isIDRequested || p.needsFence)
+	mayHaveRecord := p == t.participants[0] && (t.isIDRequested || p.needsAbortRecord)
 	if partition := response.Route.GetPartition(); partition != nil && p.isFirstCall && !mayHaveRecord && partition.ContainsRange(p.span) {
 		p.lossCount = partition.GetLossCount()
 	}

@@ -1,6 +1,9 @@
 package client
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
+)
 
 // GetTransactionID returns the ID of the token's transaction.
 func (token Token) GetTransactionID() (TransactionID, error) {
@@ -19,5 +22,5 @@ func (token Token) AssignOwner(tag api.OwnerTag) (TransactionID, Token, error) {
 	}
 	id := tag.Mark(TransactionID(state.Id))
 	state.Id = id[:]
-	return id, sealToken(state), nil
+	return id, txnclient.EncodeToken(state), nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // typicalRowCount is the initial capacity of a participant's lists. It holds the
@@ -29,11 +30,11 @@ type participant struct {
 	mayHaveContext bool
 	// isFirstCall marks call as the request that set mayHaveContext.
 	isFirstCall bool
-	// needsFence is set if a statement that would open a context may still be in transit.
-	needsFence bool
+	// needsAbortRecord is set if a statement that would open a context may still be in transit.
+	needsAbortRecord bool
 	// registration keeps the context alive. A participant that was split from
 	// another has none, because that of its parent covers it.
-	registration *registration
+	registration *txnclient.Registration
 	// permit is set from its acquisition until the first request is sent.
 	permit api.Permit
 	// call is the participant's only request in flight.

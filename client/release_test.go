@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 var acknowledged = &api.Response{}
@@ -27,8 +28,8 @@ func (s *scenario) requireIdleReleaser(duration time.Duration) {
 	s.Helper()
 	time.Sleep(duration)
 	synctest.Wait()
-	if r := &s.client.releaser; r.isRunning || r.pendingCount+len(r.queue)+len(r.openBatches) > 0 {
-		s.Errorf("releaser has isRunning %t, %d releases, %d batches and %d open batches, expected none", r.isRunning, r.pendingCount, len(r.queue), len(r.openBatches))
+	if !s.client.releaser.IsIdle() {
+		s.Errorf("releaser is running or retains releases after %v, expected neither", duration)
 	}
 }
 
@@ -95,7 +96,7 @@ func TestUnansweredReleaseIsRepeatedUntilContextHasExpired(t *testing.T) {
 			}
 			return nil
 		})
-		s.requireIdleReleaser(timeout + api.IdleTimeout + 2*releaseTimeout)
+		s.requireIdleReleaser(timeout + api.IdleTimeout + 2*txnclient.ReleaseTimeout)
 		if lastDelay < timeout {
 			s.Errorf("last release followed the rollback by %v, expected at least %v", lastDelay, timeout)
 		}
@@ -112,14 +113,14 @@ func TestPendingReleasesAreBounded(t *testing.T) {
 			}
 			return newValues(11, "5")
 		})
-		for range maxPendingReleases + api.MaxReleaseIDs {
+		for range txnclient.MaxPendingReleases + api.MaxReleaseIDs {
 			txn := s.client.Begin(WithoutIdleExpiry())
 			s.lockKeys(txn, "a", "5")
 			txn.Rollback()
 		}
 		s.requireIdleReleaser(time.Second)
-		if expected := maxPendingReleases / api.MaxReleaseIDs; requestCount != expected || idCount != maxPendingReleases {
-			s.Errorf("%d requests released %d transactions, expected %d and %d", requestCount, idCount, expected, maxPendingReleases)
+		if expected := txnclient.MaxPendingReleases / api.MaxReleaseIDs; requestCount != expected || idCount != txnclient.MaxPendingReleases {
+			s.Errorf("%d requests released %d transactions, expected %d and %d", requestCount, idCount, expected, txnclient.MaxPendingReleases)
 		}
 	})
 }
@@ -141,9 +142,9 @@ func TestKnownIssueRollbackBeyondPendingLimitIsNotRepeated(t *testing.T) {
 			transactions[index] = s.client.Begin()
 			s.lockKeys(transactions[index], "a", "5")
 		}
-		filler := pendingRelease{deadline: transactions[0].deadline}
-		for range maxPendingReleases - 1 {
-			s.client.releaser.addRelease(transactions[0].participants[0].span, filler)
+		filler := txnclient.Release{Deadline: transactions[0].deadline}
+		for range txnclient.MaxPendingReleases - 1 {
+			s.client.releaser.AddRelease(transactions[0].participants[0].span, filler)
 		}
 		for _, txn := range transactions {
 			txn.Rollback()

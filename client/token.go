@@ -3,27 +3,24 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 const (
 	// MaxTokenBytes bounds a Token. It holds MaxParticipants partitions with bounds
 	// of about 20 bytes, and at least 7 with bounds of any length.
 	MaxTokenBytes = 64 << 10
-	tokenVersion  = 1
+	// maxDetachedResultBytes keeps a result and its token within the 4 MiB that gRPC
+	// clients accept by default.
+	maxDetachedResultBytes = 4<<20 - 2*MaxTokenBytes
 )
-
-var tokenChecksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 var errSpanMismatch = &InvalidError{"token does not match the range of a partition in this cluster"}
 
@@ -56,62 +53,17 @@ func (t *Txn) encodeToken() (Token, error) {
 			AnsweredStatementNumber: p.answeredStatementNumber, LossCount: p.lossCount,
 		})
 	}
-	token := sealToken(state)
+	token := txnclient.EncodeToken(state)
 	if len(token) > MaxTokenBytes {
 		return nil, newInvalidError("token for %d partitions has %d bytes, expected at most %d", len(t.participants), len(token), MaxTokenBytes)
 	}
 	return token, nil
 }
 
-func sealToken(state *api.TransactionToken) Token {
-	token := append([]byte{tokenVersion}, api.MustMarshal(state)...)
-	return binary.BigEndian.AppendUint32(token, crc32.Checksum(token, tokenChecksumTable))
-}
-
 // decode returns the state of a well-formed token.
 func (token Token) decode() (*api.TransactionToken, error) {
-	if len(token) <= crc32.Size || len(token) > MaxTokenBytes {
-		return nil, newInvalidError("token has %d bytes, expected %d to %d", len(token), crc32.Size+1, MaxTokenBytes)
-	}
-	content, checksum := token[:len(token)-crc32.Size], token[len(token)-crc32.Size:]
-	if crc32.Checksum(content, tokenChecksumTable) != binary.BigEndian.Uint32(checksum) {
-		return nil, newInvalidError("token has a wrong checksum")
-	}
-	if content[0] != tokenVersion {
-		return nil, newInvalidError("token has version %d, expected %d", content[0], tokenVersion)
-	}
-	state := &api.TransactionToken{}
-	err := proto.Unmarshal(content[1:], state)
-	if err == nil {
-		err = validateTokenState(state)
-	}
-	if err != nil {
-		return nil, newInvalidError("token is malformed: %v", err)
-	}
-	return state, nil
-}
-
-func validateTokenState(state *api.TransactionToken) error {
-	switch count := len(state.Participants); {
-	case len(state.Id) != api.TransactionIDBytes:
-		return fmt.Errorf("transaction ID has %d bytes, expected %d", len(state.Id), api.TransactionIDBytes)
-	case count == 0 || count > api.MaxParticipants:
-		return fmt.Errorf("participant count is %d, expected 1 to %d", count, api.MaxParticipants)
-	case state.Participants[0].PartitionId != TransactionID(state.Id).HomePartitionID():
-		return fmt.Errorf("first participant %d is not the home partition", state.Participants[0].PartitionId)
-	case state.TimeoutMs == 0 || int64(state.TimeoutMs) > api.MaxTimeout.Milliseconds():
-		return fmt.Errorf("timeout is %d ms, expected 1 to %d", state.TimeoutMs, api.MaxTimeout.Milliseconds())
-	}
-	sorted := slices.SortedFunc(slices.Values(state.Participants), func(a, b *api.TokenParticipant) int { return bytes.Compare(a.Start, b.Start) })
-	for index, p := range sorted {
-		switch {
-		case p.PartitionId == 0 || p.PartitionId == api.MetadataPartitionID:
-			return fmt.Errorf("partition %d is not a user partition", p.PartitionId)
-		case !api.IsBeforeEnd(p.Start, p.End), index > 0 && api.IsBeforeEnd(p.Start, sorted[index-1].End):
-			return fmt.Errorf("range of partition %d is empty or overlaps another", p.PartitionId)
-		}
-	}
-	return nil
+	state, err := txnclient.DecodeToken(token, MaxTokenBytes)
+	return state, convertValidationError(err)
 }
 
 // resumeTransaction returns the transaction of token, for one call. An earlier call may have

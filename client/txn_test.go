@@ -12,6 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 func getScanError(rows iter.Seq2[Row, error]) (err error) {
@@ -125,16 +126,16 @@ func TestKeepAliveFollowsSplitDespiteSilentPartition(t *testing.T) {
 				"n1 p3 locate": {Route: platformtest.NewRoute(3, 2, "f", "m")},
 			}[text]
 		})
-		time.Sleep(3*renewalInterval + time.Second)
+		time.Sleep(3*txnclient.RenewalInterval + time.Second)
 		for _, txn := range transactions {
 			txn.Rollback()
 		}
-		time.Sleep(2 * renewalInterval)
+		time.Sleep(2 * txnclient.RenewalInterval)
 		synctest.Wait()
 		if expected := map[string]int{"n1 p1 keep_alive x2": 3, "n1 p2 keep_alive x2": 3, "n1 p3 keep_alive x2": 3}; !maps.Equal(renewalCounts, expected) {
 			s.Errorf("renewals are %v, expected %v", renewalCounts, expected)
 		}
-		if s.client.renewer.isRunning {
+		if !s.client.renewer.IsIdle() {
 			s.Error("renewal task of an idle client is running")
 		}
 	})

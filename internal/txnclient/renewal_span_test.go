@@ -1,4 +1,4 @@
-package client
+package txnclient
 
 import (
 	"testing"
@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 )
 
@@ -16,9 +15,7 @@ func TestOnlyRenewalOfParentNamesSpanBeforeSplit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		whole, last := platformtest.NewRoute(1, 1, "", "t"), platformtest.NewRoute(3, 1, "t", "")
 		script := platformtest.NewScript(t, whole, last)
-		connected, err := Connect(platform.NewContext(t.Context(), distantPlatform{script, time.Millisecond}), Config{Endpoints: platformtest.Endpoints})
-		require.NoError(t, err)
-		defer connected.Close()
+		renewer := connectRenewer(t, distantPlatform{script, time.Millisecond})
 		routes := []*api.Route{platformtest.NewRoute(1, 2, "", "m"), platformtest.NewRoute(2, 2, "m", "t"), last}
 		script.SetRoutes(routes...)
 		spanEnds := map[uint64]string{}
@@ -28,7 +25,7 @@ func TestOnlyRenewalOfParentNamesSpanBeforeSplit(t *testing.T) {
 			}
 			return &api.Response{Route: routes[request.PartitionId-1]}
 		})
-		connected.renewer.register(TransactionID{1}, whole.Partition, time.Hour)
+		renewer.RegisterTransaction(api.TransactionID{1}, whole.Partition, time.Hour)
 		time.Sleep(api.IdleTimeout / 2)
 		synctest.Wait()
 		require.Equal(t, map[uint64]string{1: "t", 2: ""}, spanEnds)

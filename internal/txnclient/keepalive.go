@@ -1,8 +1,9 @@
-package client
+package txnclient
 
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// renewalInterval lets three renewals in a row fail before a context expires.
-	renewalInterval = api.IdleTimeout / 5
+	// RenewalInterval lets three renewals in a row fail before a context expires.
+	RenewalInterval = api.IdleTimeout / 5
 	// minRenewalAge exempts short transactions from renewal.
 	minRenewalAge = time.Second
 	// maxRenewalIDs bounds one KeepAlive to about 200 KB, so that it occupies the
@@ -22,29 +23,41 @@ const (
 	childLookupTimeout = 200 * time.Millisecond
 )
 
-// renewer keeps the contexts of a client's open transactions from expiring, with
+// Renewer keeps the contexts of a client's open transactions from expiring, with
 // one KeepAlive per partition and round. Its task runs only while it has work.
-type renewer struct {
-	client *Client
+type Renewer struct {
+	cluster Cluster
 
 	mutex         sync.Mutex
-	registrations []*registration
+	registrations []*Registration
 	isRunning     bool
 }
 
-// registration stands for a transaction's contexts on the partitions that cover span.
-type registration struct {
-	id   TransactionID
+// Registration stands for a transaction's contexts on the partitions that cover span.
+type Registration struct {
+	id   api.TransactionID
 	span *api.Descriptor
 	// The contexts are renewed between these monotonic times.
-	startTime, deadline time.Duration
-	// index is the position in renewer.registrations, or -1 after removal.
+	startTime atomic.Int64
+	deadline  time.Duration
+	// index is the position in Renewer.registrations, or -1 after removal.
 	index int
 }
 
-// register renews the transaction on span until unregister or deadline.
-func (r *renewer) register(id TransactionID, span *api.Descriptor, deadline time.Duration) *registration {
-	entry := &registration{id: id, span: span, startTime: r.client.platform.GetMonotonicTime() + minRenewalAge, deadline: deadline}
+// NewRenewer returns a Renewer without registrations.
+func NewRenewer(cluster Cluster) *Renewer { return &Renewer{cluster: cluster} }
+
+// IsIdle reports whether the task has ended.
+func (r *Renewer) IsIdle() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.isRunning
+}
+
+// RegisterTransaction renews the transaction on span until RemoveRegistration or deadline.
+func (r *Renewer) RegisterTransaction(id api.TransactionID, span *api.Descriptor, deadline time.Duration) *Registration {
+	entry := &Registration{id: id, span: span, deadline: deadline}
+	entry.PostponeRenewals(r.cluster.Platform.GetMonotonicTime() + minRenewalAge)
 	r.mutex.Lock()
 	entry.index = len(r.registrations)
 	r.registrations = append(r.registrations, entry)
@@ -52,30 +65,34 @@ func (r *renewer) register(id TransactionID, span *api.Descriptor, deadline time
 	r.isRunning = true
 	r.mutex.Unlock()
 	if !wasRunning {
-		r.client.platform.Go(r.run)
+		r.cluster.Platform.Go(r.runRounds)
 	}
 	return entry
 }
 
-func (r *renewer) unregister(entry *registration) {
+// PostponeRenewals skips the rounds before the monotonic time startTime.
+func (r *Registration) PostponeRenewals(startTime time.Duration) { r.startTime.Store(int64(startTime)) }
+
+// RemoveRegistration ends the renewals of entry. It may be repeated.
+func (r *Renewer) RemoveRegistration(entry *Registration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if entry.index >= 0 {
-		r.remove(entry)
+		r.removeLocked(entry)
 	}
 }
 
-func (r *renewer) remove(entry *registration) {
+func (r *Renewer) removeLocked(entry *Registration) {
 	lastIndex := len(r.registrations) - 1
 	last := r.registrations[lastIndex]
 	r.registrations[entry.index], last.index = last, entry.index
 	r.registrations, entry.index = slices.Delete(r.registrations, lastIndex, lastIndex+1), -1
 }
 
-func (r *renewer) run() {
-	clock := r.client.platform
-	for roundTime := clock.GetMonotonicTime() + renewalInterval; ; {
-		if clock.Sleep(r.client.background, max(roundTime-clock.GetMonotonicTime(), 0)) != nil {
+func (r *Renewer) runRounds() {
+	clock := r.cluster.Platform
+	for roundTime := clock.GetMonotonicTime() + RenewalInterval; ; {
+		if clock.Sleep(r.cluster.Background, max(roundTime-clock.GetMonotonicTime(), 0)) != nil {
 			return
 		}
 		now := clock.GetMonotonicTime()
@@ -83,7 +100,7 @@ func (r *renewer) run() {
 		if !isRunning {
 			return
 		}
-		roundTime = now + renewalInterval
+		roundTime = now + RenewalInterval
 		r.sendRenewals(renewals, roundTime)
 	}
 }
@@ -98,7 +115,7 @@ type renewal struct {
 
 // planRenewals groups the registrations that are due. If none remains, it marks
 // the task as ended.
-func (r *renewer) planRenewals(now time.Duration) (renewals []*renewal, isRunning bool) {
+func (r *Renewer) planRenewals(now time.Duration) (renewals []*renewal, isRunning bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	bySpan := map[*api.Descriptor]*renewal{}
@@ -106,8 +123,8 @@ func (r *renewer) planRenewals(now time.Duration) (renewals []*renewal, isRunnin
 	for index := len(r.registrations) - 1; index >= 0; index-- {
 		switch entry := r.registrations[index]; {
 		case now >= entry.deadline:
-			r.remove(entry)
-		case now >= entry.startTime:
+			r.removeLocked(entry)
+		case int64(now) >= entry.startTime.Load():
 			work := bySpan[entry.span]
 			if work == nil {
 				work = &renewal{span: entry.span, usedRoutes: map[uint64]*api.Route{}}
@@ -122,8 +139,8 @@ func (r *renewer) planRenewals(now time.Duration) (renewals []*renewal, isRunnin
 
 // sendRenewals renews at each cached leader, and then locates the leader. That reveals a
 // new one, and splits, whose children hold contexts too.
-func (r *renewer) sendRenewals(renewals []*renewal, deadline time.Duration) {
-	routes, ctx := r.client.router, r.client.background
+func (r *Renewer) sendRenewals(renewals []*renewal, deadline time.Duration) {
+	routes, ctx := r.cluster.Router, r.cluster.Background
 	batch := routes.NewBatch()
 	defer batch.Close()
 	for _, work := range renewals {
@@ -140,7 +157,7 @@ func (r *renewer) sendRenewals(renewals []*renewal, deadline time.Duration) {
 			r.sendKeepAlives(work, partitionID)
 		}
 		if start := work.getChildStart(route); start != nil {
-			if child, err := routes.Lookup(ctx, start, min(deadline, r.client.platform.GetMonotonicTime()+childLookupTimeout)); err == nil {
+			if child, err := routes.Lookup(ctx, start, min(deadline, r.cluster.Platform.GetMonotonicTime()+childLookupTimeout)); err == nil {
 				r.startRenewals(batch, work, child, deadline)
 			}
 		}
@@ -148,8 +165,8 @@ func (r *renewer) sendRenewals(renewals []*renewal, deadline time.Duration) {
 }
 
 // startRenewals renews and locates part, and the cached parts of work.span that follow it.
-func (r *renewer) startRenewals(batch *router.Batch, work *renewal, part *api.Descriptor, deadline time.Duration) {
-	routes := r.client.router
+func (r *Renewer) startRenewals(batch *router.Batch, work *renewal, part *api.Descriptor, deadline time.Duration) {
+	routes := r.cluster.Router
 	for part != nil && work.usedRoutes[part.Id] == nil {
 		route := routes.GetRoute(part.Id)
 		work.usedRoutes[part.Id] = &api.Route{}
@@ -166,14 +183,14 @@ func (r *renewer) startRenewals(batch *router.Batch, work *renewal, part *api.De
 	}
 }
 
-func (r *renewer) sendKeepAlives(work *renewal, partitionID uint64) {
+func (r *Renewer) sendKeepAlives(work *renewal, partitionID uint64) {
 	var span *api.RangeRead
 	if partitionID == work.span.Id {
 		// The parent of a split forwards the renewal to children that the route cache may lack.
 		span = &api.RangeRead{End: work.span.End}
 	}
 	for ids := range slices.Chunk(work.ids, maxRenewalIDs) {
-		r.client.router.SendOneWay(partitionID, &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: ids, Span: span}}})
+		r.cluster.Router.SendOneWay(partitionID, &api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: ids, Span: span}}})
 	}
 }
 

@@ -1,4 +1,4 @@
-package client
+package txnclient
 
 import (
 	"context"
@@ -21,12 +21,12 @@ const (
 // startRelay forwards, until stop is called, the requests of the partition that coordinates the
 // snapshot's cut to the partitions that it cannot reach. It ends if the coordinator returns an
 // error, as one before format version 3 does, and any to the role reader.
-func (s *Snapshot) startRelay(ctx context.Context) (stop context.CancelFunc) {
-	c := s.client
+func (p *Pins) startRelay(ctx context.Context) (stop context.CancelFunc) {
+	c := p.Cluster
 	ctx, stop = context.WithCancel(ctx)
-	c.platform.Go(func() {
-		for c.platform.Sleep(ctx, relayDelay) == nil {
-			if err := s.relayCut(ctx); err != nil && !errors.Is(err, router.ErrDeadline) {
+	c.Platform.Go(func() {
+		for c.Platform.Sleep(ctx, relayDelay) == nil {
+			if err := p.relayCut(ctx); err != nil && !errors.Is(err, router.ErrDeadline) {
 				return
 			}
 		}
@@ -35,15 +35,15 @@ func (s *Snapshot) startRelay(ctx context.Context) (stop context.CancelFunc) {
 }
 
 // relayCut returns nil once the range's last partition has no cut in progress.
-func (s *Snapshot) relayCut(ctx context.Context) error {
-	c := s.client
-	spans, err := c.router.LookupRange(ctx, s.bounds.Start, s.bounds.End, 0)
+func (p *Pins) relayCut(ctx context.Context) error {
+	c := p.Cluster
+	spans, err := c.Router.LookupRange(ctx, p.Bounds.Start, p.Bounds.End, 0)
 	if err != nil {
 		return err
 	}
 	for replies := []*api.RelayedCutReply(nil); ; {
-		poll := &api.Cut{Step: api.CutStep_CUT_STEP_RELAY, SnapshotId: s.view.snapshotID, RelayedReplies: replies}
-		response, err := c.router.Call(ctx, newCutRequest(spans[len(spans)-1].Id, poll), c.platform.GetMonotonicTime()+relayPollTimeout)
+		poll := &api.Cut{Step: api.CutStep_CUT_STEP_RELAY, SnapshotId: p.SnapshotID, RelayedReplies: replies}
+		response, err := c.Router.Call(ctx, newCutRequest(spans[len(spans)-1].Id, poll), c.Platform.GetMonotonicTime()+relayPollTimeout)
 		if err != nil || !response.CutReply.GetAccepted() {
 			return err
 		}
@@ -54,10 +54,10 @@ func (s *Snapshot) relayCut(ctx context.Context) error {
 }
 
 // forwardCutRequests omits the replies of the calls that fail.
-func (c *Client) forwardCutRequests(ctx context.Context, requests []*api.RelayedCut) (replies []*api.RelayedCutReply, err error) {
-	batch := c.router.NewBatch()
+func (c Cluster) forwardCutRequests(ctx context.Context, requests []*api.RelayedCut) (replies []*api.RelayedCutReply, err error) {
+	batch := c.Router.NewBatch()
 	defer batch.Close()
-	deadline := c.platform.GetMonotonicTime() + relayedCallTimeout
+	deadline := c.Platform.GetMonotonicTime() + relayedCallTimeout
 	for _, relayed := range requests {
 		request := &api.Cut{}
 		if err := request.UnmarshalVT(relayed.Request); err != nil {

@@ -1,4 +1,4 @@
-package client
+package txnclient
 
 import (
 	"errors"
@@ -14,29 +14,29 @@ import (
 const (
 	// releaseInterval is the pause before each round, in which its batches fill.
 	releaseInterval = 250 * time.Millisecond
-	// releaseTimeout bounds a round, and so how long a partition without a leader
+	// ReleaseTimeout bounds a round, and so how long a partition without a leader
 	// delays the releases on others.
-	releaseTimeout = time.Second
+	ReleaseTimeout = time.Second
 	// flushPollInterval spaces the checks with which Close waits for a background round.
 	flushPollInterval = 5 * time.Millisecond
 	// maxReleaseCalls bounds the requests of one round. No pause follows a full round.
 	maxReleaseCalls = 1024
-	// maxPendingReleases bounds the memory of a releaser to about 4 MB, plus 200 bytes per
+	// MaxPendingReleases bounds the memory of a Releaser to about 4 MB, plus 200 bytes per
 	// partition. It exceeds the 60,000 transactions that a node may have open. Further
 	// aborts rely on their Finish, and on expiry.
-	maxPendingReleases = 1 << 16
+	MaxPendingReleases = 1 << 16
 	// unpinSpacing is the time per partition by which a snapshot's repeated Unpins are delayed, and then
 	// spaced. Nodes pace the one-way copies, behind which earlier ones would time out and send probes.
 	unpinSpacing = 2 * time.Millisecond
 )
 
-// releaser follows the one-way Finish of each aborted transaction by a Release, which it
+// Releaser follows the one-way Finish of each aborted transaction by a Release, which it
 // repeats until a leader acknowledges it. It sends one request per partition and round, and
 // its task runs only while it has work. See journal/client.md.
 //
 // A second one repeats the Unpin of each closed snapshot, which thus delays no Release.
-type releaser struct {
-	client *Client
+type Releaser struct {
+	cluster Cluster
 
 	mutex sync.Mutex
 	// queue holds the batches that no round is sending, oldest first.
@@ -58,47 +58,71 @@ func newSpanKey(span *api.Descriptor) spanKey {
 	return spanKey{span.Id, span.RangeGeneration, string(span.End)}
 }
 
-// pendingRelease is an aborted transaction that may have contexts on a span, or a closed
+// Release is an aborted transaction that may have contexts on a span, or a closed
 // snapshot that may have pins there.
-type pendingRelease struct {
-	id TransactionID
+type Release struct {
+	ID api.TransactionID
 	// snapshotID is 0 for a transaction.
 	snapshotID uint64
 	// No round before the monotonic time startTime sends it.
 	startTime time.Duration
-	// The contexts or pins have expired by the monotonic time deadline.
-	deadline   time.Duration
-	needsFence bool
-	// abortReceipt is that of api.Outcome.
-	abortReceipt uint64
+	// The contexts or pins have expired by the monotonic time Deadline.
+	Deadline time.Duration
+	// NeedsAbortRecord is set if a first statement may still be in transit.
+	NeedsAbortRecord bool
+	// AbortReceipt is that of api.Outcome.
+	AbortReceipt uint64
 }
 
 // releaseBatch is the content of one Release or Unpin.
 type releaseBatch struct {
 	span     *api.Descriptor
-	releases []pendingRelease
+	releases []Release
 }
 
-func (t *Txn) newRelease(needsFence bool) pendingRelease {
-	return pendingRelease{id: t.id, deadline: max(t.deadline, t.client.platform.GetMonotonicTime()) + api.IdleTimeout, needsFence: needsFence}
+// NewReleaser returns an idle Releaser.
+func NewReleaser(cluster Cluster) *Releaser {
+	return &Releaser{cluster: cluster, openBatches: map[spanKey]*releaseBatch{}}
 }
 
-// addRelease does not block.
-func (r *releaser) addRelease(span *api.Descriptor, release pendingRelease) {
+// ReleasePins sends an Unpin to the partitions of pins, and repeats it. It does not block.
+func (r *Releaser) ReleasePins(pins *Pins) {
+	unpin, now := newUnpinRequest(pins.SnapshotID), r.cluster.Platform.GetMonotonicTime()
+	for index, span := range pins.Spans {
+		r.cluster.Router.SendOneWayToRange(span.Start, span.End, unpin)
+		r.AddRelease(span, Release{
+			snapshotID: pins.SnapshotID, startTime: now + time.Duration(len(pins.Spans)+index)*unpinSpacing, Deadline: now + pins.Timeout,
+		})
+	}
+}
+
+func newUnpinRequest(snapshotID uint64) *api.Request {
+	return &api.Request{Body: &api.Request_Unpin{Unpin: &api.Unpin{SnapshotId: snapshotID}}}
+}
+
+// IsIdle reports whether the task has ended, and nothing is retained.
+func (r *Releaser) IsIdle() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.isRunning && r.pendingCount+len(r.queue)+len(r.openBatches) == 0
+}
+
+// AddRelease queues release for the partitions of span. It does not block.
+func (r *Releaser) AddRelease(span *api.Descriptor, release Release) {
 	r.mutex.Lock()
 	r.enqueueLocked(span, release)
 	wasRunning := r.isRunning
 	r.isRunning = true
 	r.mutex.Unlock()
 	if !wasRunning {
-		r.client.platform.Go(r.runRounds)
+		r.cluster.Platform.Go(r.runRounds)
 	}
 }
 
-// enqueueLocked adds releases to the open batch of span, as far as maxPendingReleases permits.
-func (r *releaser) enqueueLocked(span *api.Descriptor, releases ...pendingRelease) {
+// enqueueLocked adds releases to the open batch of span, as far as MaxPendingReleases permits.
+func (r *Releaser) enqueueLocked(span *api.Descriptor, releases ...Release) {
 	key := newSpanKey(span)
-	for _, release := range releases[:min(len(releases), maxPendingReleases-r.pendingCount)] {
+	for _, release := range releases[:min(len(releases), MaxPendingReleases-r.pendingCount)] {
 		batch := r.openBatches[key]
 		if batch == nil || len(batch.releases) == api.MaxReleaseIDs || release.snapshotID != 0 {
 			batch = &releaseBatch{span: span}
@@ -110,39 +134,39 @@ func (r *releaser) enqueueLocked(span *api.Descriptor, releases ...pendingReleas
 }
 
 // runRounds runs until nothing is pending.
-func (r *releaser) runRounds() {
-	c := r.client
-	for delay := releaseInterval; c.platform.Sleep(c.background, delay) == nil; {
-		now := c.platform.GetMonotonicTime()
+func (r *Releaser) runRounds() {
+	c := r.cluster
+	for delay := releaseInterval; c.Platform.Sleep(c.Background, delay) == nil; {
+		now := c.Platform.GetMonotonicTime()
 		batches := r.takeBatches(now, now)
 		if r.stopIfIdle() {
 			return
 		}
-		r.sendBatches(batches, now+releaseTimeout)
+		r.sendBatches(batches, now+ReleaseTimeout)
 		if delay = releaseInterval; len(batches) == maxReleaseCalls {
 			delay = 0
 		}
 	}
 }
 
-// flushReleases runs rounds without their pause, until nothing is pending or deadline has passed.
-func (r *releaser) flushReleases(deadline time.Duration) {
-	c := r.client
-	for now := c.platform.GetMonotonicTime(); now < deadline && c.router.CheckUsable(c.background) == nil; now = c.platform.GetMonotonicTime() {
-		if r.sendBatches(r.takeBatches(now, math.MaxInt64), deadline); !r.hasPending() || c.platform.Sleep(c.background, flushPollInterval) != nil {
+// FlushReleases runs rounds without their pause, until nothing is pending or deadline has passed.
+func (r *Releaser) FlushReleases(deadline time.Duration) {
+	c := r.cluster
+	for now := c.Platform.GetMonotonicTime(); now < deadline && c.Router.CheckUsable(c.Background) == nil; now = c.Platform.GetMonotonicTime() {
+		if r.sendBatches(r.takeBatches(now, math.MaxInt64), deadline); !r.hasPending() || c.Platform.Sleep(c.Background, flushPollInterval) != nil {
 			return
 		}
 	}
 }
 
-func (r *releaser) hasPending() bool {
+func (r *Releaser) hasPending() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.pendingCount > 0
 }
 
 // stopIfIdle marks the task as ended if nothing is pending.
-func (r *releaser) stopIfIdle() (isStopped bool) {
+func (r *Releaser) stopIfIdle() (isStopped bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRunning = r.pendingCount > 0
@@ -151,13 +175,13 @@ func (r *releaser) stopIfIdle() (isStopped bool) {
 
 // takeBatches removes the batches of a round from the queue, as far as they start by maxStartTime.
 // It takes none of an unavailable partition, which would delay the round.
-func (r *releaser) takeBatches(now, maxStartTime time.Duration) (batches []*releaseBatch) {
+func (r *Releaser) takeBatches(now, maxStartTime time.Duration) (batches []*releaseBatch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queue = slices.DeleteFunc(r.queue, func(batch *releaseBatch) bool {
 		r.pendingCount -= batch.removeExpired(now)
 		if len(batch.releases) > 0 {
-			if len(batches) == maxReleaseCalls || batch.releases[0].startTime > maxStartTime || r.client.router.IsUnavailable(batch.span.Id) {
+			if len(batches) == maxReleaseCalls || batch.releases[0].startTime > maxStartTime || r.cluster.Router.IsUnavailable(batch.span.Id) {
 				return false
 			}
 			batches = append(batches, batch)
@@ -172,7 +196,7 @@ func (r *releaser) takeBatches(now, maxStartTime time.Duration) (batches []*rele
 
 func (b *releaseBatch) removeExpired(now time.Duration) (removedCount int) {
 	previousCount := len(b.releases)
-	b.releases = slices.DeleteFunc(b.releases, func(release pendingRelease) bool { return now >= release.deadline })
+	b.releases = slices.DeleteFunc(b.releases, func(release Release) bool { return now >= release.Deadline })
 	return previousCount - len(b.releases)
 }
 
@@ -183,32 +207,32 @@ func (b *releaseBatch) newRequest() *api.Request {
 		return request
 	}
 	body := &api.Release{}
-	var fencedReceipts []uint64
+	var recordReceipts []uint64
 	for index := range b.releases {
-		if release := &b.releases[index]; release.needsFence {
-			body.FencedIds, fencedReceipts = append(body.FencedIds, release.id[:]), append(fencedReceipts, release.abortReceipt)
+		if release := &b.releases[index]; release.NeedsAbortRecord {
+			body.FencedIds, recordReceipts = append(body.FencedIds, release.ID[:]), append(recordReceipts, release.AbortReceipt)
 		} else {
-			body.TransactionIds, body.AbortReceipts = append(body.TransactionIds, release.id[:]), append(body.AbortReceipts, release.abortReceipt)
+			body.TransactionIds, body.AbortReceipts = append(body.TransactionIds, release.ID[:]), append(body.AbortReceipts, release.AbortReceipt)
 		}
 	}
-	body.AbortReceipts = append(body.AbortReceipts, fencedReceipts...)
+	body.AbortReceipts = append(body.AbortReceipts, recordReceipts...)
 	request.Body = &api.Request_Release{Release: body}
 	return request
 }
 
 // sendBatches runs one round.
-func (r *releaser) sendBatches(batches []*releaseBatch, deadline time.Duration) {
+func (r *Releaser) sendBatches(batches []*releaseBatch, deadline time.Duration) {
 	if len(batches) == 0 {
 		return
 	}
-	c := r.client
-	calls := c.router.NewBatch()
+	c := r.cluster
+	calls := c.Router.NewBatch()
 	defer calls.Close()
 	for _, batch := range batches {
 		calls.Start(&router.Call{Request: batch.newRequest(), Deadline: deadline, Owner: batch})
 	}
 	for !calls.IsEmpty() {
-		call, err := calls.Wait(c.background)
+		call, err := calls.Wait(c.Background)
 		if err != nil {
 			return
 		}
@@ -225,9 +249,9 @@ func (r *releaser) sendBatches(batches []*releaseBatch, deadline time.Duration) 
 }
 
 // listParts returns the spans that cover a span after its split, or else that span.
-func (r *releaser) listParts(span *api.Descriptor, deadline time.Duration) []*api.Descriptor {
-	c := r.client
-	parts, err := c.router.LookupRange(c.background, span.Start, span.End, min(deadline, c.platform.GetMonotonicTime()+childLookupTimeout))
+func (r *Releaser) listParts(span *api.Descriptor, deadline time.Duration) []*api.Descriptor {
+	c := r.cluster
+	parts, err := c.Router.LookupRange(c.Background, span.Start, span.End, min(deadline, c.Platform.GetMonotonicTime()+childLookupTimeout))
 	if err != nil {
 		return []*api.Descriptor{span}
 	}
@@ -235,7 +259,7 @@ func (r *releaser) listParts(span *api.Descriptor, deadline time.Duration) []*ap
 }
 
 // finishBatch queues the releases of batch again, for each of remainingSpans.
-func (r *releaser) finishBatch(batch *releaseBatch, remainingSpans []*api.Descriptor) {
+func (r *Releaser) finishBatch(batch *releaseBatch, remainingSpans []*api.Descriptor) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pendingCount -= len(batch.releases)

@@ -1,4 +1,4 @@
-package client
+package txnclient
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // distantPlatform delivers each response of a script no earlier than roundTrip after its request.
@@ -61,15 +62,20 @@ func (m *distantMailbox) Wake() {
 	}
 }
 
+func connectRenewer(t *testing.T, distant distantPlatform) *Renewer {
+	routes, err := router.Connect(platform.NewContext(t.Context(), distant), platformtest.Endpoints, nil, "")
+	require.NoError(t, err)
+	t.Cleanup(routes.Close)
+	return NewRenewer(Cluster{distant, routes, t.Context()})
+}
+
 // requireRenewalOfAllParts splits the partition of an open transaction into partCount parts,
 // each of which must get a renewal before the transaction expires.
 func requireRenewalOfAllParts(t *testing.T, roundTrip time.Duration, partCount uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		whole := platformtest.NewRoute(1, 1, "", "")
 		script := platformtest.NewScript(t, whole)
-		connected, err := Connect(platform.NewContext(t.Context(), distantPlatform{script, roundTrip}), Config{Endpoints: platformtest.Endpoints})
-		require.NoError(t, err)
-		defer connected.Close()
+		renewer := connectRenewer(t, distantPlatform{script, roundTrip})
 		var parts []*api.Route
 		for index := range partCount {
 			parts = append(parts, platformtest.NewRoute(index+1, partCount, fmt.Sprintf("%02d", index), fmt.Sprintf("%02d", index+1)))
@@ -83,7 +89,7 @@ func requireRenewalOfAllParts(t *testing.T, roundTrip time.Duration, partCount u
 			}
 			return &api.Response{Route: parts[request.PartitionId-1]}
 		})
-		connected.renewer.register(TransactionID{1}, whole.Partition, time.Hour)
+		renewer.RegisterTransaction(api.TransactionID{1}, whole.Partition, time.Hour)
 		time.Sleep(api.IdleTimeout - roundTrip)
 		synctest.Wait()
 		require.Len(t, renewedIDs, int(partCount))

@@ -1,4 +1,4 @@
-package client
+package txnclient
 
 import (
 	"sync"
@@ -6,22 +6,20 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// maxUnansweredCount bounds each generation of unansweredStatements to about 1 MiB.
+// maxUnansweredCount bounds each generation of UnansweredStatements to about 1 MiB.
 const maxUnansweredCount = 1 << 14
 
-var errStatementChanged = &InvalidError{"an earlier statement of the transaction is unanswered, and this call neither repeats nor includes it"}
-
-// unansweredStatements holds the detached statements that this Client has sent without reaching a result.
+// UnansweredStatements holds the detached statements that a client has sent without reaching a result.
 // Their requests may have missed the home, so that no partition would notice a caller that omits one.
-type unansweredStatements struct {
+type UnansweredStatements struct {
 	mutex sync.Mutex
 	// generations holds sequence numbers by transaction, the newer generation first.
-	generations [2]map[TransactionID]uint64
+	generations [2]map[api.TransactionID]uint64
 }
 
-// isOmitted reports whether a call omits the unanswered statement of id. tokenSequence is that of the
+// IsOmitted reports whether a call omits the unanswered statement of id. tokenSequence is that of the
 // call's token, and callSequence that of its requests.
-func (u *unansweredStatements) isOmitted(id TransactionID, tokenSequence, callSequence uint64) bool {
+func (u *UnansweredStatements) IsOmitted(id api.TransactionID, tokenSequence, callSequence uint64) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	unanswered := max(u.generations[0][id], u.generations[1][id])
@@ -29,16 +27,18 @@ func (u *unansweredStatements) isOmitted(id TransactionID, tokenSequence, callSe
 	return followsToken && unanswered != callSequence || api.AreStatementsInConflict(unanswered, tokenSequence)
 }
 
-func (u *unansweredStatements) addStatement(id TransactionID, sequence uint64) {
+// AddStatement must precede the first request of a statement.
+func (u *UnansweredStatements) AddStatement(id api.TransactionID, sequence uint64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.generations[0] == nil || len(u.generations[0]) == maxUnansweredCount {
-		u.generations[0], u.generations[1] = map[TransactionID]uint64{}, u.generations[0]
+		u.generations[0], u.generations[1] = map[api.TransactionID]uint64{}, u.generations[0]
 	}
 	u.generations[0][id] = max(u.generations[0][id], sequence)
 }
 
-func (u *unansweredStatements) removeStatement(id TransactionID, sequence uint64) {
+// RemoveStatement records that the statements of id up to sequence have a result.
+func (u *UnansweredStatements) RemoveStatement(id api.TransactionID, sequence uint64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for _, sequencesByID := range u.generations {
