@@ -422,7 +422,7 @@ type Request struct {
 	RangeGeneration uint64 `protobuf:"varint,3,opt,name=range_generation,json=rangeGeneration,proto3" json:"range_generation,omitempty"`
 	// How long the caller waits for the response, counted from the sending of this copy.
 	// A leader does not execute a Statement, Commit, Read or Pin after that. A caller without a
-	// deadline sends MaxTimeout.
+	// deadline sends MaxTimeout. 0 means no timeout.
 	TimeoutMs uint32 `protobuf:"varint,15,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// With Pin: the keys that the snapshot may read, which can extend beyond the partition.
 	// Absent means all.

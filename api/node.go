@@ -53,11 +53,6 @@ func (m *Member) IsDecommissioning() bool {
 // HasBegunRemoval reports whether the member's decommission can no longer be cancelled.
 func (m *Member) HasBegunRemoval() bool { return m.IsDecommissioning() && m.IsLeaving }
 
-// NewLateCancellationError refuses the cancellation for a member that HasBegunRemoval.
-func NewLateCancellationError(nodeID uint64) error {
-	return fmt.Errorf("the decommission of node %d cannot be cancelled: the node has no replicas, and its removal has begun", nodeID)
-}
-
 // NewRemovedError explains why nodeID cannot be a member.
 func NewRemovedError(nodeID uint64) error {
 	return fmt.Errorf("node %d was decommissioned, and its ID cannot be used again: join with a new ID and an empty data directory", nodeID)

@@ -11,8 +11,7 @@ func (s *NodeStatus) DescribeFault() string {
 	case s.GetLacksReplicas():
 		return "node has started without data, and has not heard of all its partitions yet"
 	case s.GetStalled():
-		// A build of format version 1 reports a full disk only as a stall.
-		return "disk is full or makes no progress"
+		return "disk makes no progress"
 	}
 	return ""
 }

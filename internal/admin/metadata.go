@@ -54,9 +54,9 @@ func (a *Admin) decodeMembership(ctx context.Context, stored *api.Value) (*api.M
 	return membership, err
 }
 
-// PartitionIDsPerUnsafeRecovery exceeds the IDs that are allocated between two unsafe recoveries of the
+// partitionIDsPerUnsafeRecovery exceeds the IDs that are allocated between two unsafe recoveries of the
 // metadata partition.
-const PartitionIDsPerUnsafeRecovery = 10_000_000
+const partitionIDsPerUnsafeRecovery = 10_000_000
 
 // AllocatePartitionID returns an ID that no other call returns. A resumed metadata partition
 // may have lost allocations of which no node knows, so it continues in a new block of IDs.
@@ -75,7 +75,7 @@ func (a *Admin) AllocatePartitionID(ctx context.Context) (id uint64, err error) 
 		if err != nil {
 			return nil, err
 		}
-		id = max(id, unsafeRecoveryCount*PartitionIDsPerUnsafeRecovery) + 1
+		id = max(id, unsafeRecoveryCount*partitionIDsPerUnsafeRecovery) + 1
 		return binary.AppendUvarint(nil, id), nil
 	})
 	return id, err

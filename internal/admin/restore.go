@@ -151,8 +151,8 @@ func (a *Admin) ScanUnderFence(ctx context.Context, generation uint64, start, en
 }
 
 // GetTransactionOrigins returns a time after the start time in the ID of every transaction
-// whose effects the cluster holds, whatever its client's clock showed. Nodes of format
-// version 1 report none. sourceTags are those of the clusters that restored rows have come through.
+// whose effects the cluster holds, whatever its client's clock showed.
+// sourceTags are those of the clusters that restored rows have come through.
 func (a *Admin) GetTransactionOrigins(ctx context.Context) (bound int64, sourceTags []uint64, err error) {
 	request := &api.Request{Body: &api.Request_Read{Read: &api.Read{}}}
 	err = a.router.VisitRange(ctx, nil, nil, request, 0, func(call *router.Call) error {

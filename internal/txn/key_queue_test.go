@@ -11,7 +11,7 @@ import (
 
 const testTurnTime = 10 * time.Millisecond
 
-// submitWithTimeout sends a commit that writes key. A timeout of 0 stands for a client of format version 1.
+// submitWithTimeout sends a commit that writes key. A timeout of 0 means none.
 func (t *testTransaction) submitWithTimeout(key string, timeout time.Duration) *servicetest.Call {
 	t.header.Sequence++
 	commit := &api.Commit{Header: t.header, Participants: []uint64{1}, Mutations: []*api.Mutation{newPut(key, "1")}}

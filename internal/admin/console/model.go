@@ -32,7 +32,7 @@ type leaderChange struct {
 	// FromNodeID is 0 unless a poll has seen the leader of the previous term.
 	FromNodeID uint64 `json:"from,string"`
 	ToNodeID   uint64 `json:"to,string"`
-	// Kind is empty for a leader of format version 1.
+	// Kind is a value of changeKinds, or empty.
 	Kind string `json:"kind"`
 }
 

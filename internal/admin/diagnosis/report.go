@@ -20,7 +20,7 @@ type Cluster struct {
 	// Each member is in either Statuses or Failures.
 	Statuses map[uint64]*api.NodeStatus
 	Failures map[uint64]string
-	// Diagnostics has none for a node of format version 1.
+	// Diagnostics is indexed by node ID.
 	Diagnostics map[uint64]*api.Diagnostics
 	// Outages and WriteRefusals hold the reasons of the unavailable and the unwritable partitions, by their ID.
 	Outages, WriteRefusals map[uint64]string

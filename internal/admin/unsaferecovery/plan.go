@@ -13,7 +13,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
-	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
@@ -140,9 +139,6 @@ func (r *Runner) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*
 		return nil, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.Nodes)) {
-		if version := s.Nodes[id].Formats.GetMax(); version < format.MinVersion {
-			return nil, fmt.Errorf("node %d supports only format version %d: restart it with a build that supports version %d", id, version, format.MinVersion)
-		}
 		if s.Nodes[id].RecoveryLock.GetIsResuming() {
 			return nil, fmt.Errorf("node %d is resuming a partition: %w", id, errUnsettled)
 		}

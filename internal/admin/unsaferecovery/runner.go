@@ -230,10 +230,5 @@ func (r *Runner) repairMetadata(ctx context.Context, s *admin.Survey) error {
 	if err != nil {
 		return err
 	}
-	unsafeRecoveryCount, err := r.admin.CountMetadataUnsafeRecoveries(ctx)
-	if err != nil {
-		return err
-	}
-	// A build of format version 2 does not derive the current block, and continues from the stored ID.
-	return r.admin.ReservePartitionIDs(ctx, max(s.GetLastPartitionID(), unsafeRecoveryCount*admin.PartitionIDsPerUnsafeRecovery))
+	return r.admin.ReservePartitionIDs(ctx, s.GetLastPartitionID())
 }

@@ -57,7 +57,7 @@ func TestNodeJudgesItselfAgainstItsPeers(t *testing.T) {
 	slowPeer := func(input *tickInput) {
 		input.peerPings[0].LogLatency, input.peerPings[0].LinkLatency = int64(minStallDuration), int64(slow)
 	}
-	formatOnePeer := func(input *tickInput) { input.peerPings[0] = &peerpb.Ping{} }
+	unmeasuredPeer := func(input *tickInput) { input.peerPings[0] = &peerpb.Ping{} }
 	type changes = []func(*tickInput)
 	testCases := []struct {
 		name                  string
@@ -71,7 +71,7 @@ func TestNodeJudgesItselfAgainstItsPeers(t *testing.T) {
 		{"lack of processor time", 2 * windowLength, changes{slowDisk, slowLinks, starvation}, false, false},
 		{"slow majority", 2 * windowLength, changes{stall, slowLinks, slowPeer}, false, false},
 		{"stall", windowLength, changes{stall}, true, true},
-		{"stall beside a peer of format version 1", windowLength, changes{stall, slowLinks, formatOnePeer}, false, true},
+		{"stall beside a peer without measurements", windowLength, changes{stall, slowLinks, unmeasuredPeer}, false, true},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -46,7 +46,7 @@ func CancelDecommission(ctx context.Context, cluster *admin.Admin, nodeID uint64
 		case member.IsRemoved():
 			return api.NewRemovedError(nodeID)
 		case member.HasBegunRemoval():
-			return api.NewLateCancellationError(nodeID)
+			return fmt.Errorf("the decommission of node %d cannot be cancelled: the node has no replicas, and its removal has begun", nodeID)
 		default:
 			member.State = api.MemberState_MEMBER_STATE_ACTIVE
 			return nil

@@ -27,8 +27,7 @@ import (
 
 // Process identifies one run of a node.
 type Process struct {
-	// Epoch is 0 for a build that predates epochs. Such a process is never superseded,
-	// which allows a downgrade.
+	// Epoch is above 0, and rises with every restart.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Incarnation is random, and new after every restart.
 	Incarnation uint64 `json:"incarnation"`
@@ -76,9 +75,6 @@ func (t *Table) StartProcess(nodeID, minEpoch, incarnation uint64) (Process, err
 // process of nodeID answers, or "". Safety does not depend on it: it only keeps a second
 // process from displacing a working one.
 func (t *Table) Admit(nodeID uint64, process Process, findRival func() string) error {
-	if process.Epoch == 0 {
-		return nil
-	}
 	conflict := Conflict{}
 	if process != t.getNewest(nodeID) {
 		conflict.RunningAddress = findRival()
@@ -94,7 +90,7 @@ func (t *Table) Admit(nodeID uint64, process Process, findRival func() string) e
 
 // IsSuperseded reports whether a newer process of nodeID than process is known.
 func (t *Table) IsSuperseded(nodeID uint64, process Process) bool {
-	return process.Epoch != 0 && process.isOlderThan(t.getNewest(nodeID))
+	return process.isOlderThan(t.getNewest(nodeID))
 }
 
 // ExportProcesses adds the newest processes of the partition's replicas to reply. Its

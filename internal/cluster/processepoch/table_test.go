@@ -44,7 +44,7 @@ func TestProcessIsAdmittedOnlyOnceItIsDurable(t *testing.T) {
 	disk.err = nil
 	require.NoError(t, table.Admit(3, newer, findNoRival))
 	require.Equal(t, &Conflict{NewerEpoch: 5}, disk.loadTable(t).Admit(3, Process{Epoch: 5, Incarnation: 1}, findNoRival))
-	require.NoError(t, table.Admit(3, Process{Incarnation: 1}, findNoRival), "a downgraded node has no epoch")
+	require.Equal(t, &Conflict{NewerEpoch: 5}, table.Admit(3, Process{Incarnation: 1}, findNoRival), "a process without an epoch")
 }
 
 func TestRecoveryReplySupersedesProcessAtWipedPeer(t *testing.T) {

@@ -18,12 +18,12 @@ func (t ProgressTable) FindEntry(nodeID uint64) *api.ReplicaProgress {
 	return nil
 }
 
-// LacksProgress reports whether a log with lastIndex and RecoveryCount, which may be nil, has
+// LacksProgress reports whether a log with lastIndex and recoveryCount has
 // less than its replica has once made durable.
-func LacksProgress(lastIndex uint64, recoveryCount *uint64, expected *api.ReplicaProgress) bool {
-	return lastIndex < expected.GetHeldIndex() || recoveryCount != nil && *recoveryCount < expected.GetRecoveryCount()
+func LacksProgress(lastIndex, recoveryCount uint64, expected *api.ReplicaProgress) bool {
+	return lastIndex < expected.GetHeldIndex() || recoveryCount < expected.GetRecoveryCount()
 }
 
 func (l *Log) IsOlderThan(expected *api.ReplicaProgress) bool {
-	return LacksProgress(l.GetLastIndex(), &l.RecoveryCount, expected)
+	return LacksProgress(l.GetLastIndex(), l.RecoveryCount, expected)
 }

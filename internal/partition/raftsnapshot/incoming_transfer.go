@@ -14,9 +14,8 @@ import (
 // chunk, so a slow link queues little more than it carries in pullRetryDelay.
 //
 // A late chunk may still be queued, so the receiver first sends a probe: a pull with an unused
-// transfer ID. A sender of any format version replies that it has no such transfer, behind the
-// chunks that it has sent. A sequence is pulled a second time only after that reply. That
-// also suits a sender of format version 1, which answers each pull with one chunk.
+// transfer ID. The sender replies that it has no such transfer, behind the
+// chunks that it has sent. A sequence is pulled a second time only after that reply.
 //
 // It is not safe for concurrent use. Only its job uses ingestion while isStaging is set.
 type incomingTransfer struct {

@@ -29,7 +29,7 @@ func (m *Machine) lowerFloor(nodeID uint64, probe *peerpb.RecoveryProbe) (isLowe
 		return false
 	}
 	hasLostData := probe.Marked || probe.Last.GetIndex() < max(reply.CommitIndex, 1) ||
-		raftlog.LacksProgress(probe.Last.GetIndex(), probe.LoggedRecoveryCount, m.log.Progress.FindEntry(nodeID))
+		raftlog.LacksProgress(probe.Last.GetIndex(), probe.GetLoggedRecoveryCount(), m.log.Progress.FindEntry(nodeID))
 	mayLackFloor := m.log.HasLostData && !reply.GetMarked() || m.log.HasDroppedTail
 	if !hasLostData || !mayLackFloor {
 		reply.Last = probe.Last

@@ -68,10 +68,6 @@ func (m *Machine) RecordReply(fromNodeID uint64, reply *api.RecoveryReply) (isRe
 		(m.isCurrentReply(fromNodeID, previous) || !m.isCurrentReply(fromNodeID, reply)) {
 		return false, false
 	}
-	if reply.Marked == nil {
-		// In format version 1, a wiped replica is empty or has the state of its founding.
-		reply.Marked, reply.IsVoter = new(reply.Last.GetIndex() <= 1), true
-	}
 	m.recovery.replies[fromNodeID] = reply
 	m.RaiseProgress(fromNodeID, reply.CommitIndex, 0)
 	m.MergeProgress(reply.Progress)

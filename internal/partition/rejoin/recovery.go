@@ -86,10 +86,10 @@ func (m *Machine) listUnansweredVoters() []uint64 {
 }
 
 // isCurrentReply reports whether the reply of nodeID is of the current round and, in the second,
-// accounts for all its known recoveries. A build without recovery counts has only one round.
+// accounts for all its known recoveries.
 func (m *Machine) isCurrentReply(nodeID uint64, reply *api.RecoveryReply) bool {
-	return reply.RecoveryCount == nil || m.recovery.syncedCount == 0 ||
-		*reply.RecoveryCount == m.recovery.syncedCount && reply.CheckedRecoveryCount >= m.log.Progress.FindEntry(nodeID).GetRecoveryCount()
+	return m.recovery.syncedCount == 0 ||
+		reply.GetRecoveryCount() == m.recovery.syncedCount && reply.CheckedRecoveryCount >= m.log.Progress.FindEntry(nodeID).GetRecoveryCount()
 }
 
 // SendProbes ends the recovery if it can, and otherwise asks for what it lacks.
@@ -150,7 +150,7 @@ func (m *Machine) dropRefutedReplies() (hasDropped bool) {
 		return false
 	}
 	for id, reply := range m.recovery.replies {
-		if reply.IsRecovering && !reply.GetMarked() && raftlog.LacksProgress(reply.Last.GetIndex(), &reply.CheckedRecoveryCount, m.log.Progress.FindEntry(id)) {
+		if reply.IsRecovering && !reply.GetMarked() && raftlog.LacksProgress(reply.Last.GetIndex(), reply.CheckedRecoveryCount, m.log.Progress.FindEntry(id)) {
 			delete(m.recovery.replies, id)
 			m.recovery.hasDroppedReplies = true
 		}

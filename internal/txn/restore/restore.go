@@ -78,7 +78,7 @@ func (s *Service) HandleCall(call service.Call) {
 		s.transactions.AbortOpen()
 	case (isLater || isCurrent) && s.hasUncheckedLoss(restore.GetLift()):
 		s.leader.RespondAsLeader(call, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED,
-			"partition %d has lost data since its rows were checked, which a command of format version 2 cannot repair", s.leader.PartitionID))
+			"partition %d has lost data since its rows were checked", s.leader.PartitionID))
 	case restore.GetLift() != nil && (isLater || isCurrent):
 		s.proposeRestoreState(call, restore.Generation, false, restore.GetLift().Boundary)
 	case restore.GetWrites() != nil && ownsLock:
@@ -106,7 +106,8 @@ func (s *Service) hasUncheckedLoss(lift *api.RestoreFence) bool {
 	case lift.GetKnownLosses() != nil:
 		return !slices.Contains(lift.KnownLosses.Times, lostBefore)
 	default:
-		// A command of format version 2 locks before each pass. A run without a start time has had none.
+		// A stored restore of format version 2 has no known losses, but has locked before each pass.
+		// A run without a start time has had none.
 		return lift.GetBoundary().GetStartTime() > 0 && s.getRestoreState().GetLostBeforeAtFence() != lostBefore
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
@@ -30,26 +29,5 @@ func TestCorrectedClockRefusesOnlyExpiredTransactions(t *testing.T) {
 		err := s.Store.CommitDetached(s.NewContext(), token, credit)
 		s.Require(errors.Is(err, client.ErrOutcomeExpired), "the resent commit returned %v, expected an expired outcome", err)
 		s.RequireValue(s.Store, []byte("b"), "1")
-	})
-}
-
-// Expected to fail: the commit must succeed. A client of format version 1 or 2 ignores the reported
-// watermark, and takes the start time of an ID from its clock, as NewPutCommit does.
-func TestKnownIssueCorrectedClockRefusesReleasedClient(t *testing.T) {
-	t.Parallel()
-	config := sim.NewScriptConfig()
-	config.Settings.Retention = 2 * time.Second
-	sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
-		s.GetMachine(1).ClockOffset, s.Control.ClockOffset = time.Hour, time.Hour
-		for range 10 {
-			s.PutValue(sim.FirstKey, "ahead")
-			s.SleepFor(time.Second)
-		}
-		s.GetMachine(1).ClockOffset, s.Control.ClockOffset = 0, 0
-		s.SleepFor(10 * time.Second)
-		_, commit := s.NewPutCommit("corrected")
-		response, err := s.CallNode(1, commit)
-		s.RequireSuccess("send the commit", err)
-		s.ExpectKnownIssue(response.GetOutcome().GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED, response)
 	})
 }

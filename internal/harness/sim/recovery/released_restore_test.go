@@ -8,7 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
-// broadcastReleasedLift ends a restore that has written rows, as a command of format version 2 does.
+// broadcastReleasedLift ends a restore that has written rows, as a run from a stored record of format version 2 does.
 func broadcastReleasedLift(s *sim.Script, generation uint64) error {
 	lift := &api.RestoreFence{Boundary: &api.RestoreBoundary{StartTime: 1}}
 	return s.Admin.BroadcastRestore(s.NewContext(), &api.Restore{Generation: generation, Step: &api.Restore_Lift{Lift: lift}})
