@@ -110,7 +110,7 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 		{"000001.rows", "", "", "backup is damaged"},
 		{"manifest.json", `"row_count": 1`, `"row_count": 0`, "backup is damaged"},
 		{"manifest.json", "]", "", "backup is damaged"},
-		{"manifest.json", `"version": 2`, `"version": 4`, "format version 4"},
+		{"manifest.json", `"version": 3`, `"version": 4`, "format version 4"},
 		{"manifest.json", "", "", "no complete backup"},
 	} {
 		directory := t.TempDir()

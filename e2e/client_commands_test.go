@@ -45,7 +45,7 @@ func TestDataCommands(t *testing.T) {
 		commandCase{arguments: []string{"get", "zoe", "--output", "text"}, expected: "\xff\x1b\n"},
 		commandCase{arguments: []string{"scan", "", ""}, expected: "alice\ttwo words\nzoe\t\"\\xff\\x1b\"\n"},
 		commandCase{arguments: []string{"scan", "", "", "--limit", "1"}, expected: "alice\ttwo words\n"},
-		commandCase{arguments: []string{"scan", "b", "", "--output", "json"}, expected: `{"ok":true,"rows":[{"key":"zoe","value_base64":"/xs="}]}` + "\n"},
+		commandCase{arguments: []string{"scan", "b", "", "--output", "json"}, expected: `{"rows":[{"key":"zoe","value_base64":"/xs="}],"ok":true}` + "\n"},
 		commandCase{arguments: []string{"delete", "alice"}, expected: "OK\n"},
 		commandCase{arguments: []string{"get", "alice"}, expected: `{"ok":true,"found":false}` + "\n"},
 		commandCase{arguments: []string{"scan", "a", "b", "--output", "json"}, expected: `{"ok":true,"rows":[]}` + "\n"},
