@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -22,6 +23,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 // issueWalletCertificate permits [l, n), which spans both partitions, reads of "rate/", and writes of "outbox/".
@@ -191,6 +193,10 @@ func TestGatewayEnforcesPrefixesAndOwners(t *testing.T) {
 		newCommit(own.Token, gateway.Operation_ADD, "lea"),
 		&gateway.GetStatusRequest{TransactionId: own.TransactionId},
 	)
+	derived := &gateway.Call{Id: callID + 1, Method: "Commit", Derivation: &gateway.Derivation{StartOffsetNs: 1}}
+	derived.Request = api.MustMarshal(newCommit(own.Token, gateway.Operation_ADD, "leo"))
+	c.requireSuccess(batch.Send(&gateway.BatchRequest{Calls: []*gateway.Call{derived}}))
+	c.waitUntil("the derived transaction has committed", func() bool { _, isFound, _ := c.store.Get(c.ctx, []byte("leo")); return isFound })
 	methods := gateway.File_gateway_gateway_proto.Services().Get(0).Methods()
 	for index := range methods.Len() {
 		require.Contains(t, isTested, string(methods.Get(index).Name()), "try the new method with a foreign prefix")
@@ -204,8 +210,28 @@ func TestGatewayEnforcesPrefixesAndOwners(t *testing.T) {
 	_, err = operator.Commit(c.ctx, newCommit(foreign.Token, gateway.Operation_ADD, "mia"))
 	c.requireSuccess(err)
 	require.Contains(t, c.runCommand("txn", "status", own.TransactionId), "committed")
-	c.requireRows(rows{"lea": "0", "mia": "0", "zoe": "1"})
+	c.requireRows(rows{"lea": "0", "leo": "0", "mia": "0", "zoe": "1"})
 	c.waitForAuditRecord("denied.log", `"name":"wallet".*Gateway/Scan"`)
+}
+
+func TestFloodOfDenialsIsThrottled(t *testing.T) {
+	c := startSecureCluster(t)
+	_, config := c.issueWalletCertificate("wallet")
+	conn, err := transport.Dial(c.ctx, c.Nodes[0].Address, transport.DialOptions{TLS: config})
+	c.requireSuccess(err)
+	defer conn.Close()
+	const requestCount = 2500
+	startTime := time.Now()
+	for id := range uint64(requestCount) {
+		conn.Send(&api.Request{Id: id + 1, Body: &api.Request_Drain{Drain: &api.Drain{}}})
+	}
+	conn.Flush()
+	for range requestCount {
+		response := &api.Response{}
+		c.requireSuccess(conn.Receive(response))
+		require.Equal(t, api.ErrorCode_ERROR_CODE_PERMISSION_DENIED, response.Error.GetCode())
+	}
+	require.Greater(t, time.Since(startTime), time.Second)
 }
 
 func TestFormatVersion3RefusesRestrictedCertificate(t *testing.T) {

@@ -170,18 +170,13 @@ func TestRevocationEndsConnectionsOfNode(t *testing.T) {
 	c.requireIsolation()
 }
 
-func TestRenewalBeforeExpiryFailsNoPayment(t *testing.T) {
-	c := startSecureCluster(t)
-	var certificate atomic.Pointer[tls.Certificate]
-	_, config := c.issueCertificate("--lifetime", "6s")
-	certificate.Store(&config.Certificates[0])
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate.Load(), nil }
-	endTime := c.renewNodeCertificate("6s", c.Nodes...).NotAfter.Add(2 * time.Second)
-	application := c.connectWithCertificate(config)
-	target := gateway.NewGatewayClient(c.dialSecureGateway(c.GetClientConfig().TLS))
+// startPaymentsWithoutRetry pays through application and a gateway, until the returned
+// function is called. That checks the balances.
+func (c *testCluster) startPaymentsWithoutRetry(application *client.Client, target gateway.GatewayClient) (stopAndCheck func()) {
+	var isStopped atomic.Bool
 	paymentCount := 0
 	payments := startTask(func() error {
-		for ; time.Now().Before(endTime); paymentCount++ {
+		for ; !isStopped.Load(); paymentCount++ {
 			if err := application.Begin().Commit(c.ctx, client.Add([]byte("alice"), -1), client.Add([]byte("zoe"), 1)); err != nil {
 				return err
 			}
@@ -196,10 +191,66 @@ func TestRenewalBeforeExpiryFailsNoPayment(t *testing.T) {
 		}
 		return nil
 	})
+	return func() {
+		isStopped.Store(true)
+		c.requireSuccess(<-payments)
+		c.requireRows(rows{"alice": fmt.Sprint(-paymentCount), "bob": fmt.Sprint(paymentCount), "zoe": fmt.Sprint(paymentCount)})
+	}
+}
+
+// newReloadingConfig presents the certificate that directory has at each handshake.
+func (c *testCluster) newReloadingConfig(directory string) *tls.Config {
+	config, err := security.LoadConfig(directory)
+	c.requireSuccess(err)
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key"))
+		return &certificate, err
+	}
+	return config
+}
+
+func TestRenewalBeforeExpiryFailsNoPayment(t *testing.T) {
+	c := startSecureCluster(t)
+	directory, _ := c.issueCertificate("--lifetime", "6s")
+	expiry := c.renewNodeCertificate("6s", c.Nodes...).NotAfter
+	target := gateway.NewGatewayClient(c.dialSecureGateway(c.GetClientConfig().TLS))
+	stopAndCheck := c.startPaymentsWithoutRetry(c.connectWithCertificate(c.newReloadingConfig(directory)), target)
 	time.Sleep(time.Second)
-	_, renewed := c.issueCertificate()
-	certificate.Store(&renewed.Certificates[0])
+	c.runCertificateCommand("client", "--dir", directory, "--overwrite")
 	c.renewNodeCertificate("1h", c.Nodes...)
-	c.requireSuccess(<-payments)
-	c.requireRows(rows{"alice": fmt.Sprint(-paymentCount), "bob": fmt.Sprint(paymentCount), "zoe": fmt.Sprint(paymentCount)})
+	time.Sleep(time.Until(expiry) + 2*time.Second)
+	stopAndCheck()
+}
+
+// TestAuthorityReplacementFailsNoPayment follows the steps of docs/security.md.
+func TestAuthorityReplacementFailsNoPayment(t *testing.T) {
+	c := startSecureCluster(t)
+	directory, _ := c.issueCertificate()
+	authorityDirectory := filepath.Join(c.Directory, "certs", "ca")
+	readAuthority := func() []byte {
+		content, err := os.ReadFile(filepath.Join(authorityDirectory, "ca.crt"))
+		c.requireSuccess(err)
+		return content
+	}
+	trustAuthorities := func(content []byte) {
+		for _, directory := range []string{directory, c.GetCertificateDirectory(security.RoleNode)} {
+			c.requireSuccess(os.WriteFile(filepath.Join(directory, "ca.crt"), content, 0o644))
+		}
+		c.reloadCertificates(c.Nodes...)
+	}
+	oldAuthority := readAuthority()
+	c.requireSuccess(security.CreateAuthority(security.Options{Directory: authorityDirectory, Overwrite: true}))
+	trustAuthorities(append(oldAuthority, readAuthority()...))
+	config := c.newReloadingConfig(directory)
+	c.store = c.connectWithCertificate(config)
+	_, gatewayConfig := c.issueCertificate()
+	gatewayConfig.RootCAs = config.RootCAs
+	stopAndCheck := c.startPaymentsWithoutRetry(c.store, gateway.NewGatewayClient(c.dialSecureGateway(gatewayConfig)))
+	time.Sleep(time.Second)
+	c.renewNodeCertificate("1h", c.Nodes...)
+	c.runCertificateCommand("client", "--dir", directory, "--overwrite")
+	time.Sleep(time.Second)
+	trustAuthorities(readAuthority())
+	time.Sleep(time.Second)
+	stopAndCheck()
 }

@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +26,8 @@ const (
 	connectionRequest = "connection"
 	// maxAuditedBodyBytes is the size above which an audit record omits a request's parameters.
 	maxAuditedBodyBytes = 4 << 10
+	// maxDenialsPerSecond bounds the CPU time that one connection's denials take, since they pass no admission.
+	maxDenialsPerSecond = 1000
 )
 
 func (s *Server) startAuditLog() {
@@ -50,6 +54,7 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 	if err := c.caller.AuthorizeRequest(request); err != nil {
 		name, _ := getRequestBody(request)
 		c.server.audit.RecordDenial(c.caller, c.limited.RemoteAddr().String(), name, err)
+		c.throttleDenials()
 		refusal := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err)
 		refusal.OwnerTag = uint32(c.caller.OwnerTag)
 		return refusal
@@ -63,6 +68,14 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 		c.server.audit.RecordRequest(c.caller, c.limited.RemoteAddr().String(), name, "partition_id", request.PartitionId, "parameters", parameters)
 	}
 	return nil
+}
+
+// throttleDenials pauses the session's reader while its denials exceed maxDenialsPerSecond.
+func (c *clientSession) throttleDenials() {
+	if c.denials == nil {
+		c.denials = rate.NewLimiter(maxDenialsPerSecond, maxDenialsPerSecond)
+	}
+	time.Sleep(c.denials.Reserve().Delay())
 }
 
 // isAudited reports whether request is administrative. Of a restore, only the fence and the lift

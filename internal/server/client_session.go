@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -43,6 +44,8 @@ type clientSession struct {
 	server  *Server
 	limited *connlimit.Conn
 	caller  *security.Caller
+	// denials is nil until the first denied request.
+	denials *rate.Limiter
 
 	requests, decodedRequests *quota.Account
 	inputLag                  *inputlag.Meter
