@@ -15,7 +15,7 @@ import (
 func (c *testCluster) copyStoppedNode(nodeID uint64) string {
 	c.t.Helper()
 	origin, err := os.ReadFile(filepath.Join(c.getDataDirectory(nodeID), "wal", "origin.json"))
-	if err == nil && bytes.Contains(origin, []byte(`"inode_generation":0,"birth_time_ns":0`)) {
+	if err == nil && bytes.Contains(origin, []byte(`"inode_generation":0,"birth_time_ns":0,"inode_number":0`)) {
 		c.t.Skip("the file system has neither inode generations nor birth times")
 	}
 	copied := filepath.Join(c.t.TempDir(), "copy")
@@ -69,6 +69,64 @@ func TestOutdatedCopiesOfAllDisksDoNotServe(t *testing.T) {
 	c.waitForReadError("alice", "nodes [1 2 3] run on copied data directories")
 	exchangeDirectories()
 	c.requireRows(rows{"alice": "acknowledged"})
+}
+
+func TestConfirmationDoesNotCoverOutdatedSource(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "old"})
+	c.waitUntilHealthy()
+	c.requireSuccess(c.Stop())
+	outdated := []string{c.copyStoppedNode(1), c.copyStoppedNode(2), c.copyStoppedNode(3)}
+	c.requireSuccess(errors.Join(c.Restart(1), c.Restart(2), c.Restart(3)))
+	c.commitRows(rows{"alice": "acknowledged"})
+	c.requireSuccess(c.Stop())
+	for index, node := range c.Nodes {
+		c.replaceDataDirectory(node.ID, outdated[index])
+		c.requireSuccess(c.Restart(node.ID))
+	}
+	c.waitForReadError("alice", "nodes [1 2 3] run on copied data directories")
+	c.requireSuccess(c.Stop())
+	for _, node := range c.Nodes {
+		c.replaceDataDirectory(node.ID, c.copyStoppedNode(node.ID))
+		c.confirmCopy(node.ID)
+		c.requireSuccess(c.Restart(node.ID))
+	}
+	c.waitForReadError("alice", "nodes [1 2 3] have lost their data")
+}
+
+// The restore keeps the inode of origin.json, as "rsync --inplace" does.
+func TestCopiesOfRunningNodesRestoredInPlaceDoNotServe(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "old"})
+	c.waitUntilHealthy()
+	getOriginPath := func(directory string) string { return filepath.Join(directory, "wal", "origin.json") }
+	var outdated []string
+	for _, node := range c.Nodes {
+		c.requireSuccess(c.Pause(node.ID))
+	}
+	for _, node := range c.Nodes {
+		outdated = append(outdated, c.copyStoppedNode(node.ID))
+	}
+	copyTime := time.Now()
+	for _, node := range c.Nodes {
+		c.requireSuccess(c.Resume(node.ID))
+	}
+	c.commitRows(rows{"alice": "acknowledged"})
+	for _, node := range c.Nodes {
+		c.waitUntil("origin.json is newer than the copy", func() bool {
+			info, err := os.Stat(getOriginPath(c.getDataDirectory(node.ID)))
+			return err == nil && info.ModTime().After(copyTime)
+		})
+	}
+	c.requireSuccess(c.Stop())
+	for index, node := range c.Nodes {
+		restoredPath := getOriginPath(outdated[index])
+		content, err := os.ReadFile(restoredPath)
+		c.requireSuccess(errors.Join(err, os.Rename(getOriginPath(c.getDataDirectory(node.ID)), restoredPath), os.WriteFile(restoredPath, content, 0o644)))
+		c.replaceDataDirectory(node.ID, outdated[index])
+		c.requireSuccess(c.Restart(node.ID))
+	}
+	c.waitForReadError("alice", "lost their data")
 }
 
 func TestNodesMoveToNewVolumes(t *testing.T) {

@@ -2,8 +2,6 @@ package partition
 
 import (
 	"slices"
-
-	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 )
 
 // applyDiskEvidence must precede the replicas' first messages. See journal/file-identity.md and
@@ -12,7 +10,7 @@ import (
 // Invariant: the evidence is cleared only once the replicas' flags are durable.
 func (s *ReplicaStore) applyDiskEvidence() {
 	evidence := s.DiskEvidence
-	if evidence == (nodeenv.DiskEvidence{}) {
+	if !evidence.IsPending() {
 		return
 	}
 	if evidence.IsCopy {

@@ -215,7 +215,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	runtime.start()
 	s.isReady.Store(true)
 	go disk.reclaimSpace(s.node, store)
-	go s.touchOriginPeriodically()
+	go s.renewOriginPeriodically()
 	go s.runController()
 	go s.runDiscovery()
 	go s.recordActivity()

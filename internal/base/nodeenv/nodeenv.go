@@ -22,7 +22,7 @@ type Environment struct {
 	InputLag *inputlag.Meter
 	// DiskEvidence is what the replicas have yet to log.
 	DiskEvidence DiskEvidence
-	// ClearDiskEvidence is called once they have, unless DiskEvidence is zero. It may block on the disk.
+	// ClearDiskEvidence is called once they have, if DiskEvidence.IsPending. It may block on the disk.
 	ClearDiskEvidence func()
 }
 
@@ -35,4 +35,9 @@ type DiskEvidence struct {
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
 	// HasDroppedTail is set if the log's last write was invalid: torn, or damaged after its sync.
 	HasDroppedTail bool `json:"has_dropped_tail,omitempty"`
+	// CopyID is random for each copy, and 0 for files that were never copied. It is never cleared.
+	CopyID uint64 `json:"copy_id,omitempty"`
 }
+
+// IsPending reports whether the replicas have anything to log.
+func (e DiskEvidence) IsPending() bool { return e.IsCopy || e.IsConfirmed || e.HasDroppedTail }

@@ -5,15 +5,16 @@
 //   - processes.json holds the newest process epoch of each node.
 //   - wal holds the write-ahead log, and wal/retained the log that other replicas lack.
 //   - state holds the storage engine.
-//   - wal/origin.json holds its own inode generation and birth time.
+//   - wal/origin.json holds its own inode generation and birth time, or on Btrfs its inode number.
 //
 // Open syncs every file, since the directory may be a fresh copy that exists only in the page cache.
 //
 // # Copies
 //
-// A copy of wal/origin.json contradicts its content. Each start replaces the file, so that also
-// holds for an earlier copy that is restored by overwriting it. The file keeps that evidence, a
-// dropped tail of the log, and an operator's confirmation until the replicas have logged them.
+// A copy of wal/origin.json contradicts its content. A node replaces the file at each start and
+// in each second with writes, so that also holds for an earlier copy that is restored by overwriting
+// it. The file keeps that evidence, a dropped tail of the log, and an operator's confirmation until
+// the replicas have logged them. A confirmation covers only the latest copy, and not its source.
 //
 // Invariant: file identity only adds suspicion. A snapshot of a volume preserves it, and a file
 // system other than ext4, XFS, Btrfs, ZFS or those of macOS has none, so a match proves nothing.

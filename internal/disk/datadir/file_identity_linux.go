@@ -16,13 +16,25 @@ const (
 
 // stableFileSystemTypes store both attributes in the inode. Others, such as overlayfs, NFS
 // and FUSE, may report values that change with a mount.
-var stableFileSystemTypes = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsSuperMagic}
+var stableFileSystemTypes = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, zfsSuperMagic}
 
 // readFileIdentity omits an attribute whose system call fails, as it does under some seccomp filters.
 func readFileIdentity(file *os.File) (identity fileIdentity) {
 	descriptor := int(file.Fd())
 	var fileSystem unix.Statfs_t
-	if unix.Fstatfs(descriptor, &fileSystem) != nil || !slices.Contains(stableFileSystemTypes, uint32(fileSystem.Type)) {
+	if unix.Fstatfs(descriptor, &fileSystem) != nil {
+		return identity
+	}
+	return readStableAttributes(descriptor, uint32(fileSystem.Type))
+}
+
+func readStableAttributes(descriptor int, fileSystemType uint32) (identity fileIdentity) {
+	// On many kernels, the log replay of Btrfs after a power loss changes the generation and the birth
+	// time of a new file. It keeps the inode number, and Btrfs assigns those in ascending order.
+	if status := (unix.Stat_t{}); fileSystemType == unix.BTRFS_SUPER_MAGIC && unix.Fstat(descriptor, &status) == nil {
+		return fileIdentity{InodeNumber: status.Ino}
+	}
+	if !slices.Contains(stableFileSystemTypes, fileSystemType) {
 		return identity
 	}
 	if generation, err := unix.IoctlGetInt(descriptor, getVersionRequest); err == nil {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
@@ -22,14 +24,16 @@ const originFile = logDirectory + "/origin.json"
 type fileIdentity struct {
 	InodeGeneration uint32 `json:"inode_generation"`
 	BirthTimeNanos  int64  `json:"birth_time_ns"`
+	InodeNumber     uint64 `json:"inode_number"`
 }
 
 // contradicts reports whether an attribute that both identities have differs.
 func (i fileIdentity) contradicts(other fileIdentity) bool {
-	return isKnownToDiffer(i.InodeGeneration, other.InodeGeneration) || isKnownToDiffer(i.BirthTimeNanos, other.BirthTimeNanos)
+	return isKnownToDiffer(i.InodeGeneration, other.InodeGeneration) || isKnownToDiffer(i.BirthTimeNanos, other.BirthTimeNanos) ||
+		isKnownToDiffer(i.InodeNumber, other.InodeNumber)
 }
 
-func isKnownToDiffer[T uint32 | int64](first, second T) bool {
+func isKnownToDiffer[T uint32 | int64 | uint64](first, second T) bool {
 	return first != 0 && second != 0 && first != second
 }
 
@@ -40,20 +44,13 @@ type origin struct {
 	nodeenv.DiskEvidence
 }
 
-// LoadEvidence returns the saved evidence, with IsCopy set if the file that holds it is not the one
-// that was written. A directory without that file has no evidence. It changes no file.
-func (d *Directory) LoadEvidence() (nodeenv.DiskEvidence, error) { return loadEvidence(d.path) }
-
-// SaveEvidence durably stores evidence in a new file. An earlier copy then contradicts that
-// file's identity, even if it is restored by overwriting the file.
-func (d *Directory) SaveEvidence(evidence nodeenv.DiskEvidence) error {
-	return saveEvidence(d.path, evidence)
-}
-
-// TouchOrigin updates the modification time of the file of SaveEvidence, so that a program
-// which restores only changed files, such as rsync, replaces it along with the log.
-func (d *Directory) TouchOrigin() error {
-	return os.Chtimes(filepath.Join(d.path, originFile), time.Time{}, time.Now())
+// UpdateEvidence durably replaces the saved evidence by the result of change, and returns that.
+// change gets IsCopy and a new CopyID if the file is not the one that was written. A directory
+// without the file has no evidence.
+//
+// Each call creates a new file, whose identity an earlier copy contradicts even if it is restored by overwriting.
+func (d *Directory) UpdateEvidence(change func(*nodeenv.DiskEvidence)) (nodeenv.DiskEvidence, error) {
+	return updateEvidence(d.path, change)
 }
 
 // ConfirmCopy records an operator's declaration that the data directory at path has all writes
@@ -63,12 +60,25 @@ func ConfirmCopy(path string) (nodeID uint64, err error) {
 	if err != nil {
 		return 0, fmt.Errorf("%s is not the data directory of a node: %w", path, err)
 	}
+	_, err = updateEvidence(path, func(evidence *nodeenv.DiskEvidence) { evidence.IsCopy, evidence.IsConfirmed = false, true })
+	return owner.NodeID, err
+}
+
+func updateEvidence(path string, change func(*nodeenv.DiskEvidence)) (nodeenv.DiskEvidence, error) {
+	lock, err := os.Open(filepath.Join(path, logDirectory))
+	if err != nil {
+		return nodeenv.DiskEvidence{}, err
+	}
+	defer lock.Close()
+	// The lock keeps a running node from overwriting a confirmation. Only network file systems
+	// refuse it, and those record no identity.
+	_ = unix.Flock(int(lock.Fd()), unix.LOCK_EX)
 	evidence, err := loadEvidence(path)
 	if err != nil {
-		return 0, err
+		return evidence, err
 	}
-	evidence.IsCopy, evidence.IsConfirmed = false, true
-	return owner.NodeID, saveEvidence(path, evidence)
+	change(&evidence)
+	return evidence, saveEvidence(path, evidence)
 }
 
 func loadEvidence(path string) (nodeenv.DiskEvidence, error) {
@@ -86,7 +96,7 @@ func loadEvidence(path string) (nodeenv.DiskEvidence, error) {
 	var stored origin
 	// No crash leaves invalid content, but an interrupted copy does.
 	if json.Unmarshal(content, &stored) != nil || stored.contradicts(readFileIdentity(file)) {
-		stored.IsCopy, stored.IsConfirmed = true, false
+		stored.IsCopy, stored.IsConfirmed, stored.CopyID = true, false, rand.Uint64()
 	}
 	return stored.DiskEvidence, nil
 }

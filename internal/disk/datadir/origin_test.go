@@ -1,9 +1,11 @@
 package datadir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,8 +21,7 @@ func createDirectoryWithOrigin(t *testing.T, evidence nodeenv.DiskEvidence) stri
 	}
 	require.NoError(t, os.Mkdir(directory.GetLogPath(), 0o700))
 	requireEvidence(t, directory.path, nodeenv.DiskEvidence{})
-	require.NoError(t, directory.SaveEvidence(evidence))
-	require.NoError(t, directory.TouchOrigin())
+	require.NoError(t, saveEvidence(directory.path, evidence))
 	return directory.path
 }
 
@@ -28,6 +29,8 @@ func requireEvidence(t *testing.T, path string, expected nodeenv.DiskEvidence) {
 	t.Helper()
 	actual, err := loadEvidence(path)
 	require.NoError(t, err)
+	require.Equal(t, expected.IsCopy || expected.IsConfirmed, actual.CopyID != 0, "CopyID is %d", actual.CopyID)
+	expected.CopyID = actual.CopyID
 	require.Equal(t, expected, actual)
 }
 
@@ -54,6 +57,19 @@ func TestConfirmationAppliesToOneCopy(t *testing.T) {
 	requireEvidence(t, copyDirectory(t, copied), nodeenv.DiskEvidence{IsCopy: true, HasDroppedTail: true})
 }
 
+func TestConcurrentUpdateKeepsConfirmation(t *testing.T) {
+	copied, confirmed := copyDirectory(t, createDirectoryWithOrigin(t, nodeenv.DiskEvidence{})), make(chan error)
+	_, err := updateEvidence(copied, func(*nodeenv.DiskEvidence) {
+		go func() {
+			_, err := ConfirmCopy(copied)
+			confirmed <- err
+		}()
+		time.Sleep(100 * time.Millisecond)
+	})
+	require.NoError(t, errors.Join(err, <-confirmed))
+	requireEvidence(t, copied, nodeenv.DiskEvidence{IsConfirmed: true})
+}
+
 func TestOverwrittenOriginIsCopy(t *testing.T) {
 	path := createDirectoryWithOrigin(t, nodeenv.DiskEvidence{})
 	earlier, err := os.ReadFile(filepath.Join(path, originFile))
@@ -66,8 +82,8 @@ func TestOverwrittenOriginIsCopy(t *testing.T) {
 }
 
 func TestMissingAttributeContradictsNothing(t *testing.T) {
-	stored := fileIdentity{1, 2}
-	for other, expected := range map[fileIdentity]bool{{}: false, {1, 0}: false, {0, 2}: false, {1, 2}: false, {3, 0}: true, {1, 3}: true} {
+	stored := fileIdentity{1, 2, 3}
+	for other, expected := range map[fileIdentity]bool{{}: false, {1, 0, 0}: false, {0, 2, 0}: false, {1, 2, 3}: false, {3, 0, 0}: true, {1, 3, 0}: true, {0, 0, 4}: true} {
 		require.Equal(t, expected, stored.contradicts(other), "%+v", other)
 		require.Equal(t, expected, other.contradicts(stored), "%+v", other)
 	}

@@ -14,8 +14,9 @@ type Log struct {
 	Term, Vote, Commit uint64
 	// HasLostData is set while the replica may lack entries that it has acknowledged.
 	HasLostData bool
-	// IsUnconfirmedCopy and HasDroppedTail are as in logpb.LogRecord.
+	// IsUnconfirmedCopy, HasDroppedTail and CopyID are as in logpb.LogRecord.
 	IsUnconfirmedCopy, HasDroppedTail bool
+	CopyID                            uint64
 	Progress                          ProgressTable
 	// RecoveryCount is that of the replica's last recovery.
 	RecoveryCount uint64
@@ -127,7 +128,7 @@ func (l *Log) findIndexForSize(byteCount int) uint64 {
 func (l *Log) makeRecord(partitionID uint64, entries []*Entry) *logpb.LogRecord {
 	record := &logpb.LogRecord{PartitionId: partitionID, Term: l.Term, Vote: l.Vote, Commit: l.Commit, Marked: l.HasLostData, Progress: l.Progress, RecoveryCount: &l.RecoveryCount}
 	record.DivergedGeneration = l.DivergedGeneration
-	record.IsUnconfirmedCopy, record.HasDroppedTail = l.IsUnconfirmedCopy, l.HasDroppedTail
+	record.IsUnconfirmedCopy, record.HasDroppedTail, record.CopyId = l.IsUnconfirmedCopy, l.HasDroppedTail, l.CopyID
 	if len(entries) > 0 {
 		record.FirstIndex, record.Entries = entries[0].GetIndex(), EncodeEntries(entries)
 		record.PreviousTerm = l.GetTerm(record.FirstIndex - 1)
@@ -139,7 +140,7 @@ func (l *Log) makeRecord(partitionID uint64, entries []*Entry) *logpb.LogRecord 
 func (l *Log) ReplayRecord(record *logpb.LogRecord) {
 	l.Term, l.Vote, l.HasLostData = record.Term, record.Vote, record.Marked
 	l.Progress, l.RecoveryCount, l.DivergedGeneration = record.Progress, record.GetRecoveryCount(), record.DivergedGeneration
-	l.IsUnconfirmedCopy, l.HasDroppedTail = record.IsUnconfirmedCopy, record.HasDroppedTail
+	l.IsUnconfirmedCopy, l.HasDroppedTail, l.CopyID = record.IsUnconfirmedCopy, record.HasDroppedTail, record.CopyId
 	// In the log of an earlier release, an empty replica may follow one whose removal is not
 	// durable. That one needs its commit index to reach its splits.
 	if l.wasEmpty = record.Commit == 0; !l.wasEmpty {

@@ -33,7 +33,7 @@ func (m *Machine) HasLostData() bool { return m.log.HasLostData || m.loss.isClea
 
 // setLostData sets the flag so that no confirmation of a copy clears it, or clears it for any cause.
 func (m *Machine) setLostData(hasLostData bool) {
-	m.log.HasLostData, m.log.IsUnconfirmedCopy = hasLostData, false
+	m.log.HasLostData, m.log.IsUnconfirmedCopy, m.log.CopyID = hasLostData, false, 0
 	m.publishFlags()
 }
 
@@ -105,14 +105,17 @@ func (m *Machine) ListLostVoters() []uint64 {
 // ApplyDiskEvidence turns what the node's start has found into flags of the log, which last until
 // the replica has caught up. A dropped tail counts only in api.FindLostVoters.
 //
-// Invariant: an operator's confirmation clears HasLostData only if its sole cause is the copy.
+// Invariant: an operator's confirmation clears HasLostData only if its sole cause is the latest copy.
 func (m *Machine) ApplyDiskEvidence(evidence nodeenv.DiskEvidence) {
 	m.log.HasDroppedTail = m.log.HasDroppedTail || evidence.HasDroppedTail
 	m.publishFlags()
 	switch {
 	case evidence.IsCopy && !m.log.HasLostData:
 		m.setLostData(true)
-		m.log.IsUnconfirmedCopy = true
+		m.log.IsUnconfirmedCopy, m.log.CopyID = true, evidence.CopyID
+	case m.log.IsUnconfirmedCopy && m.log.CopyID != evidence.CopyID:
+		// The source of this copy may have been outdated itself.
+		m.setLostData(true)
 	case evidence.IsConfirmed && m.log.IsUnconfirmedCopy:
 		m.setLostData(false)
 	}

@@ -1882,8 +1882,10 @@ type LogRecord struct {
 	IsUnconfirmedCopy bool `protobuf:"varint,230,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
 	// The node has dropped an invalid last write of its log, and the replica has not caught up since.
 	HasDroppedTail bool `protobuf:"varint,231,opt,name=has_dropped_tail,json=hasDroppedTail,proto3" json:"has_dropped_tail,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The copy for which is_unconfirmed_copy is set.
+	CopyId        uint64 `protobuf:"varint,310,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -2019,6 +2021,13 @@ func (x *LogRecord) GetHasDroppedTail() bool {
 		return x.HasDroppedTail
 	}
 	return false
+}
+
+func (x *LogRecord) GetCopyId() uint64 {
+	if x != nil {
+		return x.CopyId
+	}
+	return 0
 }
 
 // The payload of one record of the write-ahead log.
@@ -2330,7 +2339,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xc7\x04\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xe1\x04\n" +
 	"\tLogRecord\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2348,7 +2357,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\x0erecovery_count\x18\f \x01(\x04H\x00R\rrecoveryCount\x88\x01\x01\x12/\n" +
 	"\x13diverged_generation\x18F \x01(\x04R\x12divergedGeneration\x12/\n" +
 	"\x13is_unconfirmed_copy\x18\xe6\x01 \x01(\bR\x11isUnconfirmedCopy\x12)\n" +
-	"\x10has_dropped_tail\x18\xe7\x01 \x01(\bR\x0ehasDroppedTailB\x11\n" +
+	"\x10has_dropped_tail\x18\xe7\x01 \x01(\bR\x0ehasDroppedTail\x12\x18\n" +
+	"\acopy_id\x18\xb6\x02 \x01(\x04R\x06copyIdB\x11\n" +
 	"\x0f_recovery_count\"h\n" +
 	"\bLogBatch\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecords\x12\x1f\n" +

@@ -1860,6 +1860,13 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopyId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyId))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HasDroppedTail {
 		i--
 		if m.HasDroppedTail {
@@ -2972,6 +2979,9 @@ func (m *LogRecord) SizeVT() (n int) {
 	}
 	if m.HasDroppedTail {
 		n += 3
+	}
+	if m.CopyId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7393,6 +7403,25 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDroppedTail = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyId", wireType)
+			}
+			m.CopyId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12038,6 +12067,25 @@ func (m *LogRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDroppedTail = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyId", wireType)
+			}
+			m.CopyId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
