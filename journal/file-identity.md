@@ -18,9 +18,9 @@ Format version 3 reads the mark and ignores its cause, so no activation is neede
 | Let one intact voter confirm two copies | Rejected. It knows their progress only up to its last contact, and the two may have committed afterwards |
 | A server flag as the operator's word | Rejected. It would stay in a unit file, and confirm the next restore too |
 | A request to the running cluster | Not built. It would save a restart, but could not precede the first start, so each move would begin with an outage |
-| Device and inode numbers | Rejected. Device numbers change with a reboot, and ext4 reuses inode numbers at once |
+| Device and inode numbers | Rejected. Device numbers change with a reboot, and ext4 reuses inode numbers at once. Btrfs does not, and has no other attribute that survives its log replay on every kernel |
 | The change time | Rejected. A recursive `chown` changes it |
-| The identity of a file that never changes | Rejected. `cp` onto the directory and `rsync` both keep that inode. Each start therefore replaces the file, and a node that writes updates its modification time every second, so that `rsync` replaces it |
+| The identity of a file that never changes | Rejected. `cp` onto the directory and `rsync` both keep that inode. Each start therefore replaces the file, and so does a node that writes, every second. Only touching it [missed in-place restores](bugs/outdated-copies-pass-for-current.md) |
 | Any file system that reports an attribute | Rejected. Overlays and network file systems do not promise stable values, and a false mismatch on two nodes stops a partition |
 | A missing file counts as a copy | Rejected. Every directory of an earlier release lacks it |
 
@@ -31,8 +31,8 @@ have missed a split, that child needs `--accept-loss` even after the confirmatio
 
 A volume snapshot restores every bit that a process can read, inodes included. If no other replica has recorded later progress of
 the node, the disks are exactly those of a cluster that lost power at the time of the snapshot. That cluster must restart
-unattended, and a deterministic program cannot treat equal inputs differently. The same holds for a restore that overwrites the same
-inodes, and for any copy where no identity was recorded.
+unattended, and a deterministic program cannot treat equal inputs differently. The same holds for the originals of moved
+directories, and for any copy where no identity was recorded.
 
 ## Tests
 
@@ -48,4 +48,4 @@ One node on Linux 7.3, one run each. The power loss is an image of the loop devi
 | overlayfs | | Serves | Serves the old row |
 | tmpfs | | Serves after a restart | Serves the old row |
 
-NFS, ZFS and macOS were not tried, nor whether earlier kernels keep the birth time when Btrfs replays its log.
+NFS, ZFS and macOS were not tried.
