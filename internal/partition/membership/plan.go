@@ -88,6 +88,9 @@ func IsStable(partition *api.Descriptor, view liveness.View) bool {
 func PlanChange(partition *api.Descriptor, policy Policy, progress Progress, health Liveness) Plan {
 	p := planner{partition, policy, progress, health.View}
 	switch {
+	case !partition.HasVoter(progress.LeaderID):
+		// The leader has applied its own demotion. A load of rows can delay the end of its role by some turns.
+		return Plan{}
 	case health.ResponderID == 0:
 		return p.planTick()
 	case partition.HasVoter(health.ResponderID):

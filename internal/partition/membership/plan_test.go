@@ -123,6 +123,7 @@ func TestPlanChange(t *testing.T) {
 		{"dead voter beside a lagging one", stable, []option{withDeadNode(3), withResponse(2, 3), withLaggingVoter(2)}, Plan{}},
 		{"two dead voters of three", stable, []option{withDeadNode(2), withDeadNode(3)}, Plan{}},
 		{"dead voter of two", demoted, []option{withDeadNode(2), withDeadNode(3)}, Plan{}},
+		{"leader that has applied its own demotion", &api.Descriptor{Voters: ids{2, 3}, Learners: ids{1}, Demoted: ids{1}}, []option{withExhaustedDisk(1)}, Plan{}},
 		{"exhausted voter", stable, []option{withExhaustedDisk(3), withResponse(2)}, Plan{Change: Change{DemoteVoter, 3, 0}}},
 		{"exhausted voter without writes", stable, []option{withExhaustedDisk(3), withResponse(2), withDiskShortage}, Plan{}},
 		{"exhausted voter beside one far behind", stable, []option{withExhaustedDisk(3), withResponse(2), withBacklog(2)}, Plan{}},
