@@ -205,6 +205,7 @@ func TestConsoleAgreesWithCommandLineAt30000Partitions(t *testing.T) {
 	page.clickElement("#previous-page", nil)
 	page.waitForText("#partition-caption", "^29,801–")
 	page.waitForAgreement("the last page but one", partitionCount/consolePageSize-2, isFullyServing)
+	page.waitForText("#partitions .size", `^[\d.]+ (B|KiB)$`)
 
 	located := runJSONCommand[listedPartition](c, "partition", "locate", "mallory")
 	page.lookUpKey("mallory")

@@ -110,8 +110,7 @@ func TestConsoleCanBeOperatedWhileItRefreshes(t *testing.T) {
 	page.waitForRefresh()
 	require.Equal(t, expected, page.evaluateScript(script))
 
-	const narrowWidth = 360
-	page.callMethod("Emulation.setDeviceMetricsOverride", map[string]any{"width": narrowWidth, "height": 800, "deviceScaleFactor": 1, "mobile": false})
+	page.setViewportWidth(360)
 	page.saveScreenshot("narrow.png")
 	require.Equal(t, true, page.evaluateScript(`document.documentElement.scrollWidth <= innerWidth &&
 		[...document.querySelectorAll("td .badge, .leader, .leader-count")].every((element) => element.checkVisibility() &&
@@ -143,6 +142,33 @@ func TestConsoleCountsNoSplitAsLeaderChange(t *testing.T) {
 	require.Equal(t, expected, countLeaderChanges())
 }
 
+func TestConsoleListsLeaderChangeOfMetadataPartition(t *testing.T) {
+	chromium := findChromium(t)
+	c := startCluster(t)
+	page := c.openPage(chromium, "http://"+c.Nodes[0].HTTPAddress)
+	leaderID := page.waitForAgreement("a healthy cluster", 0, isFullyServing).Metadata.Leader
+	c.requireSuccess(c.admin.Drain(c.ctx, leaderID))
+	page.waitForText("#changes", `\tmetadata\t(\d )?→ \d\tswitch`)
+}
+
+func TestConsoleClearsFilterThatMatchesNoNode(t *testing.T) {
+	chromium := findChromium(t)
+	c := startDirectCluster(t, 4)
+	page := c.openPage(chromium, "http://"+c.Nodes[0].HTTPAddress+"/#node=<b>abc&page=-1")
+	page.waitForText("#selection", `node is "<b>abc", expected .*; page is "-1", expected`)
+	page.waitForText("#partition-caption", "^1–2 of 2$")
+	page.clickElement("#selection button", nil)
+	page.waitForText("#selection", "^$")
+
+	page.clickElement(`#nodes button[value="4"]`, nil)
+	page.waitForText("#selection", "a replica on node 4")
+	c.runCommand("node", "decommission", "4")
+	page.waitForText("#selection", "Node 4 is not a member")
+	page.clickElement("#selection button", nil)
+	page.waitForText("#partition-caption", "^1–2 of 2$")
+	require.Empty(t, page.errors)
+}
+
 func TestConsoleNoticesFrozenServingNode(t *testing.T) {
 	chromium := findChromium(t)
 	c := startCluster(t)
@@ -152,6 +178,14 @@ func TestConsoleNoticesFrozenServingNode(t *testing.T) {
 	// This text precedes the request's timeout, which has another.
 	page.waitForText("#connection", "this node does not answer")
 	page.waitForText("main.stale", "")
+	// The age advances without any response.
+	page.waitForText("#connection", `^as of ([5-9]|\d\d) s ago, not updating`)
+	page.setViewportWidth(360)
+	require.Equal(t, true, page.evaluateScript(`{
+		scrollTo(0, document.body.scrollHeight);
+		const badge = document.getElementById("connection"), bounds = badge.getBoundingClientRect();
+		scrollY > 0 && badge.contains(document.elementFromPoint(bounds.x + bounds.width / 2, bounds.y + bounds.height / 2));
+	}`), "the badge must be visible at the end of the page")
 	c.requireSuccess(c.Resume(3))
 	page.waitForText("#connection", "^live$")
 }

@@ -33,12 +33,8 @@ func newPartitionListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				var routes []*api.Route
-				for _, partition := range overview.Partitions {
-					routes = append(routes, partition.Route)
-				}
 				// Sizes may need the disk, so the overview must not wait for them.
-				leaders, err := cluster.GetLeaderStatuses(ctx, routes)
+				leaders, err := cluster.GetLeaderStatuses(ctx, overview.ListRoutes())
 				if err != nil {
 					return err
 				}

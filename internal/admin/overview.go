@@ -27,6 +27,8 @@ type Overview struct {
 	// Partitions holds the user partitions in key order. They cover the key space.
 	Partitions []PartitionSummary
 	Metadata   PartitionSummary
+	// ContendedKeys has the longest total wait first. It is empty unless the query has a DiagnosticsLimit.
+	ContendedKeys []*api.ContendedKey
 }
 
 // GetOverview sends query to every node. It needs no leader. It waits 2 seconds for a
@@ -192,8 +194,19 @@ func (s *Survey) buildOverview(nodes []*api.NodeInfo, leaders map[uint64]*api.Re
 		summary := summarizeNode(node, s.Nodes[node.Id], s.Failures[node.Id])
 		summary.LeaderCount = leaderCounts[node.Id]
 		overview.Nodes = append(overview.Nodes, summary)
+		overview.ContendedKeys = append(overview.ContendedKeys, s.diagnostics[node.Id].GetContendedKeys()...)
 	}
+	overview.ContendedKeys = api.MergeContendedKeys(overview.ContendedKeys, len(overview.ContendedKeys))
 	return overview
+}
+
+// ListRoutes returns the routes of o.Partitions.
+func (o *Overview) ListRoutes() []*api.Route {
+	routes := make([]*api.Route, len(o.Partitions))
+	for index, partition := range o.Partitions {
+		routes[index] = partition.Route
+	}
+	return routes
 }
 
 // FindPartition returns the index in o.Partitions of the partition that holds key.

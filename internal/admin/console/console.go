@@ -24,6 +24,8 @@ const (
 	// 600 nodes with 30,000 partitions are polled every 6 seconds.
 	maxPollsPerSecond    = 100
 	maxReplicasPerSecond = 15_000
+	// pollsPerSizePoll makes the requests for sizes rarer, since they may read the disk.
+	pollsPerSizePoll = 10
 	// pollTimeout exceeds what an overview waits for silent nodes.
 	pollTimeout = 15 * time.Second
 	// maxResponseDelay is how long a response waits for a poll. Silent nodes thus do not
@@ -39,6 +41,7 @@ var files embed.FS
 // Cluster is the part of admin.Admin that the console uses.
 type Cluster interface {
 	GetOverview(ctx context.Context, query *api.GetNodeStatus) (*admin.Overview, error)
+	GetLeaderStatuses(ctx context.Context, routes []*api.Route) (map[uint64]*api.ReplicaStatus, error)
 }
 
 type console struct {
@@ -52,7 +55,9 @@ type console struct {
 	// nextPollTime is the earliest start of the next poll, unless isPolling.
 	nextPollTime time.Time
 	isPolling    bool
-	idleTimer    *time.Timer
+	// nextSizePollTime is the earliest start of the next pollSizes.
+	nextSizePollTime time.Time
+	idleTimer        *time.Timer
 }
 
 // Register adds the console's routes to mux.
@@ -76,11 +81,7 @@ func serveFile(writer http.ResponseWriter, request *http.Request, name string) {
 }
 
 func (c *console) serveState(writer http.ResponseWriter, request *http.Request) {
-	selection, err := parseSelection(request.URL.Query())
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
-		return
-	}
+	selection := parseSelection(request.URL.Query())
 	if done := c.startPollIfDue(); done != nil {
 		select {
 		case <-done:
@@ -124,16 +125,21 @@ func (c *console) startPollIfDue() <-chan struct{} {
 		return nil
 	}
 	c.isPolling = true
-	done, query := make(chan struct{}), &api.GetNodeStatus{ActivityAfter: c.model.timeline.getCursor(startTime)}
+	done, query := make(chan struct{}), &api.GetNodeStatus{ActivityAfter: c.model.timeline.getCursor(startTime), DiagnosticsLimit: contendedKeyLimit}
 	go func() {
 		defer close(done)
 		overview, err := c.fetchOverview(query)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.isPolling, c.pollErr = false, err; err == nil {
-			c.model.applyOverview(startTime, overview)
+		interval := getPollInterval(overview)
+		if c.isPolling, c.pollErr, c.nextPollTime = false, err, startTime.Add(interval); err != nil {
+			return
 		}
-		c.nextPollTime = startTime.Add(getPollInterval(overview))
+		c.model.applyOverview(startTime, overview)
+		if now := time.Now(); !now.Before(c.nextSizePollTime) {
+			c.nextSizePollTime = now.Add(pollsPerSizePoll * interval)
+			go c.pollSizes(overview, c.nextSizePollTime)
+		}
 	}()
 	return done
 }
@@ -146,6 +152,21 @@ func (c *console) fetchOverview(query *api.GetNodeStatus) (*admin.Overview, erro
 		return nil, err
 	}
 	return cluster.GetOverview(ctx, query)
+}
+
+// pollSizes runs concurrently with the polls, so a slow disk delays no state. The sizes
+// are unknown after a failure, whose cause the polls report.
+func (c *console) pollSizes(overview *admin.Overview, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	var leaders map[uint64]*api.ReplicaStatus
+	if cluster, err := c.getCluster(ctx); err == nil {
+		leaders, _ = cluster.GetLeaderStatuses(ctx, overview.ListRoutes())
+	}
+	sizes := newPartitionSizes(leaders)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.model.sizes = sizes
 }
 
 func getPollInterval(overview *admin.Overview) time.Duration {
@@ -164,5 +185,5 @@ func getPollInterval(overview *admin.Overview) time.Duration {
 func (c *console) discardModel() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.model, c.pollErr = model{}, nil
+	c.model, c.pollErr, c.nextSizePollTime = model{}, nil, time.Time{}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -27,7 +28,10 @@ type fakeCluster struct {
 	partitions []admin.PartitionSummary
 	pollDelay  time.Duration
 	pollCount  int
-	mux        http.ServeMux
+	// sizeDelay and sizePollCount apply to GetLeaderStatuses.
+	sizeDelay     time.Duration
+	sizePollCount int
+	mux           http.ServeMux
 }
 
 type fakeNode struct {
@@ -59,7 +63,8 @@ func (c *fakeCluster) GetOverview(_ context.Context, query *api.GetNodeStatus) (
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pollCount++
-	overview := &admin.Overview{Partitions: c.partitions, Metadata: c.partitions[0]}
+	metadata := admin.PartitionSummary{Route: &api.Route{Partition: &api.Descriptor{Id: api.MetadataPartitionID}}}
+	overview := &admin.Overview{Partitions: slices.Clone(c.partitions), Metadata: metadata}
 	for index := range c.nodes {
 		node := &c.nodes[index]
 		summary := admin.NodeSummary{ID: uint64(index + 1), Address: fmt.Sprintf("db%d.example.com:7400", index+1), LeaderCount: node.leaderCount}
@@ -69,6 +74,19 @@ func (c *fakeCluster) GetOverview(_ context.Context, query *api.GetNodeStatus) (
 		overview.Nodes = append(overview.Nodes, summary)
 	}
 	return overview, nil
+}
+
+// GetLeaderStatuses reports 1,000 bytes for every partition.
+func (c *fakeCluster) GetLeaderStatuses(_ context.Context, routes []*api.Route) (map[uint64]*api.ReplicaStatus, error) {
+	time.Sleep(c.sizeDelay)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sizePollCount++
+	leaders := map[uint64]*api.ReplicaStatus{}
+	for _, route := range routes {
+		leaders[route.Partition.Id] = &api.ReplicaStatus{Route: route, SizeBytes: 1000}
+	}
+	return leaders, nil
 }
 
 // recordSeconds lets secondCount seconds pass, which the nodes with nodeIDs record.
@@ -103,6 +121,7 @@ func TestLargeClusterIsPolledAtBoundedRateOnlyForViewers(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		require.Equal(t, seconds*maxPollsPerSecond, c.pollCount*nodeCount)
+		require.Equal(t, 1, c.sizePollCount)
 	})
 }
 
@@ -123,6 +142,43 @@ func TestSlowPollDoesNotDelayResponses(t *testing.T) {
 		require.Nil(t, state, "a new viewer must not get the previous viewer's state")
 		time.Sleep(c.pollDelay)
 	})
+}
+
+func TestSlowSizesDelayNoPollAndExpireWithSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(3, 1)
+		c.sizeDelay = 3 * minPollInterval / 2
+		for range 2 {
+			state, _ := c.fetchView(t, "")
+			require.Zero(t, state.AgeMilliseconds)
+			require.Nil(t, state.Partitions[0].SizeBytes)
+			time.Sleep(minPollInterval)
+		}
+		c.partitions[1].Route = &api.Route{Partition: &api.Descriptor{Id: 2, RangeGeneration: 1}}
+		state, _ := c.fetchView(t, "")
+		require.Equal(t, new(uint64(1000)), state.Partitions[0].SizeBytes)
+		require.Nil(t, state.Partitions[1].SizeBytes)
+	})
+}
+
+func TestBusiestPartitionIgnoresSelection(t *testing.T) {
+	c := newFakeCluster(6, 40)
+	c.partitions[0].Leader = &api.ReplicaStatus{CommitsPerSecond: new(5.0), OpenTransactions: 100}
+	c.partitions[200].Leader = &api.ReplicaStatus{CommitsPerSecond: new(90.0)}
+	state, _ := c.fetchView(t, "node=1")
+	require.Equal(t, uint64(201), state.BusiestPartition.ID)
+	require.Equal(t, new(5.0), state.Partitions[0].CommitsPerSecond)
+	require.Nil(t, state.Partitions[1].CommitsPerSecond)
+}
+
+func TestInvalidParameterIsReportedAndIgnored(t *testing.T) {
+	c := newFakeCluster(6, 40)
+	for _, query := range []string{"node=abc", "node=18446744073709551616", "page=-1", "page=1.5", "page=18446744073709551616"} {
+		state, _ := c.fetchView(t, query)
+		name, value, _ := strings.Cut(query, "=")
+		require.Contains(t, state.SelectionError, fmt.Sprintf("%s is %q", name, value))
+		require.Equal(t, []int{240, 0}, []int{state.MatchCount, state.PageIndex}, query)
+	}
 }
 
 func TestTimelineShowsEarlierSecondsOnceAndGapsAsUnknown(t *testing.T) {

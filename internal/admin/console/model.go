@@ -23,6 +23,7 @@ type model struct {
 	leaders  map[uint64]*api.Route
 	changes  []leaderChange
 	timeline timeline
+	sizes    partitionSizes
 }
 
 type leaderChange struct {
@@ -55,6 +56,7 @@ func (m *model) applyOverview(startTime time.Time, overview *admin.Overview) {
 	for _, partition := range overview.Partitions {
 		m.recordLeader(partition)
 	}
+	m.recordLeader(overview.Metadata)
 	slices.SortStableFunc(m.changes, func(a, b leaderChange) int { return cmp.Compare(b.UnixMilliseconds, a.UnixMilliseconds) })
 	// The overview's size must not stay allocated.
 	m.changes = slices.Clone(m.changes[:min(len(m.changes), maxChangeCount)])

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -32,16 +33,22 @@ type selection struct {
 	pageIndex uint64
 	// keyText is a key in the syntax of keytext, or empty.
 	keyText string
+	// errors describes the invalid parameters, which are ignored.
+	errors []string
 }
 
-func parseSelection(query url.Values) (result selection, err error) {
-	result.keyText = query.Get("key")
-	for name, number := range map[string]*uint64{"node": &result.nodeID, "page": &result.pageIndex} {
-		if *number, err = strconv.ParseUint(cmp.Or(query.Get(name), "0"), 10, 64); err != nil {
-			return result, fmt.Errorf("%s is %.80q, expected a number", name, query.Get(name))
+func parseSelection(query url.Values) selection {
+	var messages []string
+	parseNumber := func(name string) uint64 {
+		number, err := strconv.ParseUint(cmp.Or(query.Get(name), "0"), 10, 64)
+		if err != nil {
+			messages = append(messages, fmt.Sprintf("%s is %.80q, expected an unsigned 64-bit integer", name, query.Get(name)))
+			return 0
 		}
+		return number
 	}
-	return result, nil
+	nodeID, pageIndex := parseNumber("node"), parseNumber("page")
+	return selection{nodeID: nodeID, pageIndex: pageIndex, keyText: query.Get("key"), errors: messages}
 }
 
 // view holds IDs as strings, since they can exceed the integers of JavaScript.
@@ -60,6 +67,12 @@ type view struct {
 	Lookup           *lookupView     `json:"lookup"`
 	Samples          []sample        `json:"samples"`
 	Changes          []leaderChange  `json:"changes"`
+	BusiestPartition *partitionView  `json:"busiest_partition"`
+	BusiestKey       *keyView        `json:"busiest_key"`
+	// SelectedNodeID is the node whose partitions are listed, or 0. It need not be a member.
+	SelectedNodeID uint64 `json:"selected_node,string"`
+	// SelectionError describes the parameters that were ignored.
+	SelectionError string `json:"selection_error"`
 }
 
 type nodeView struct {
@@ -80,6 +93,9 @@ type partitionView struct {
 	Learners         []string             `json:"learners"`
 	OpenTransactions uint64               `json:"open_transactions"`
 	Detail           string               `json:"detail"`
+	// CommitsPerSecond and SizeBytes are nil unless the leader has reported them.
+	CommitsPerSecond *float64 `json:"commits_per_second"`
+	SizeBytes        *uint64  `json:"size_bytes"`
 }
 
 // lookupView holds the partition of a key with its whole range, or an error.
@@ -98,8 +114,10 @@ func (m *model) getView(selection selection) *view {
 	}
 	partitions := m.overview.Partitions
 	result := &view{
-		AgeMilliseconds: time.Since(m.time).Milliseconds(), Metadata: newPartitionView(m.overview.Metadata, ""), PartitionCount: len(partitions),
+		AgeMilliseconds: time.Since(m.time).Milliseconds(), Metadata: m.newPartitionView(m.overview.Metadata, ""), PartitionCount: len(partitions),
 		PageSize: pageSize, Partitions: []partitionView{}, Samples: m.timeline.listSamples(), Changes: append([]leaderChange{}, m.changes...),
+		BusiestPartition: m.findBusiestPartition(), BusiestKey: m.findBusiestKey(),
+		SelectedNodeID: selection.nodeID, SelectionError: strings.Join(selection.errors, "; "),
 	}
 	for _, node := range m.overview.Nodes {
 		result.Nodes = append(result.Nodes, nodeView{node, node.ID, node.Status != nil, node.Status.GetResidentBytes(), m.drainTotals[node.ID]})
@@ -114,9 +132,7 @@ func (m *model) getView(selection selection) *view {
 	result.UnavailableCount, result.UnwritableCount, result.MatchCount = counts[admin.PartitionUnavailable], counts[admin.PartitionUnwritable], len(matches)
 	result.PageIndex = int(min(selection.pageIndex, uint64(max(len(matches)-1, 0)/pageSize)))
 	for _, index := range matches[result.PageIndex*pageSize : min(len(matches), (result.PageIndex+1)*pageSize)] {
-		descriptor := partitions[index].Route.Partition
-		start := abbreviateKey(descriptor.Start, partitions[max(index-1, 0)].Route.Partition.Start, descriptor.End)
-		result.Partitions = append(result.Partitions, newPartitionView(partitions[index], start))
+		result.Partitions = append(result.Partitions, m.getPartitionRow(index))
 	}
 	if selection.keyText != "" {
 		result.Lookup = m.lookUpKey(selection.keyText)
@@ -131,19 +147,31 @@ func (m *model) lookUpKey(text string) *lookupView {
 	}
 	partition := m.overview.Partitions[m.overview.FindPartition(key)]
 	descriptor := partition.Route.Partition
-	result := &lookupView{Partition: new(newPartitionView(partition, strconv.Quote(string(descriptor.Start))))}
+	result := &lookupView{Partition: new(m.newPartitionView(partition, strconv.Quote(string(descriptor.Start))))}
 	if len(descriptor.End) > 0 {
 		result.End = strconv.Quote(string(descriptor.End))
 	}
 	return result
 }
 
-func newPartitionView(partition admin.PartitionSummary, start string) partitionView {
+// getPartitionRow returns the overview's partition at index, with an abbreviated first key.
+func (m *model) getPartitionRow(index int) partitionView {
+	partitions := m.overview.Partitions
+	descriptor := partitions[index].Route.Partition
+	return m.newPartitionView(partitions[index], abbreviateKey(descriptor.Start, partitions[max(index-1, 0)].Route.Partition.Start, descriptor.End))
+}
+
+func (m *model) newPartitionView(partition admin.PartitionSummary, start string) partitionView {
 	descriptor := partition.Route.Partition
-	return partitionView{
+	result := partitionView{
 		ID: descriptor.Id, Start: start, State: partition.State, LeaderID: partition.Route.LeaderId, Detail: partition.Detail,
 		Voters: formatIDs(descriptor.Voters), Learners: formatIDs(descriptor.Learners), OpenTransactions: partition.Leader.GetOpenTransactions(),
+		SizeBytes: m.sizes.getSize(descriptor),
 	}
+	if partition.Leader != nil {
+		result.CommitsPerSecond = partition.Leader.CommitsPerSecond
+	}
+	return result
 }
 
 func formatIDs(ids []uint64) []string {

@@ -1,6 +1,7 @@
 // Polls the serving node, and handles the controls. The selected node, the page and the
 // key are the URL's fragment, so a view can be linked and survives a reload.
 
+import { updateConnection } from "./connection.js";
 import { getElement, updateChildren } from "./dom.js";
 import { renderView } from "./render.js";
 
@@ -10,8 +11,6 @@ const retryMilliseconds = 1000;
 // The node answers within half a second, whatever the other nodes do.
 const silenceMilliseconds = 2000;
 const timeoutMilliseconds = 15000;
-// An older state is marked with its age.
-const maxLiveAgeMilliseconds = 3000;
 
 const keyInput = /** @type {HTMLInputElement} */ (getElement("key"));
 let refreshTimer = 0;
@@ -35,28 +34,13 @@ function updateParameters(changes) {
 }
 
 /**
- * @param {"up" | "pending" | "unreachable"} className
- * @param {string} text
- * @returns {void}
- */
-function renderConnection(className, text) {
-  getElement("connection").className = `badge ${className}`;
-  updateChildren(getElement("connection"), [text]);
-  getElement("content").classList.toggle("stale", className === "unreachable");
-}
-
-/**
  * @param {State} state
- * @param {string} selectedID
  * @returns {void}
  */
-function renderState({ cluster_id: clusterID, error, view }, selectedID) {
+function renderState({ cluster_id: clusterID, error, view }) {
   updateChildren(getElement("cluster"), [`cluster ${clusterID}`]);
-  if (view) renderView(view, selectedID);
-  if (error) renderConnection("unreachable", `not updating: ${error}`);
-  else if (!view) renderConnection("pending", "waiting for the nodes");
-  else if (view.age_ms > maxLiveAgeMilliseconds) renderConnection("pending", `as of ${Math.round(view.age_ms / 1000)} s ago`);
-  else renderConnection("up", "live");
+  if (view) renderView(view);
+  updateConnection(error, view?.age_ms);
 }
 
 /** @returns {Promise<void>} */
@@ -65,22 +49,21 @@ async function refreshPage() {
   currentRequest.abort();
   // A hidden page causes no load.
   if (document.hidden) {
-    renderConnection("unreachable", "not updating: the page was hidden");
+    updateConnection("the page was hidden");
     return;
   }
   const { signal } = currentRequest = new AbortController();
-  const parameters = getParameters();
-  const silenceTimer = setTimeout(() => renderConnection("unreachable", "not updating: this node does not answer"), silenceMilliseconds);
+  const silenceTimer = setTimeout(() => updateConnection("this node does not answer"), silenceMilliseconds);
   let delay = retryMilliseconds;
   try {
-    const response = await fetch(`console/state?${parameters}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMilliseconds)]) });
-    if (!response.ok) throw new Error(await response.text());
+    const response = await fetch(`console/state?${getParameters()}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMilliseconds)]) });
+    if (!response.ok) throw new Error(`HTTP ${response.status} ${await response.text()}`);
     /** @type {State} */
     const state = await response.json();
-    renderState(state, parameters.get("node") ?? "");
+    renderState(state);
     delay = state.refresh_ms;
   } catch (error) {
-    if (!signal.aborted) renderConnection("unreachable", `not updating: ${/** @type {Error} */ (error).message}`);
+    if (!signal.aborted) updateConnection(/** @type {Error} */ (error).message);
   }
   clearTimeout(silenceTimer);
   if (!signal.aborted) refreshTimer = setTimeout(refreshPage, delay);
@@ -88,18 +71,19 @@ async function refreshPage() {
 
 /**
  * @param {string} containerID
- * @param {(value: string) => void} handleClick Receives the value of the clicked button.
+ * @param {(button: HTMLButtonElement) => void} handleClick
  * @returns {void}
  */
 function listenToButtons(containerID, handleClick) {
   getElement(containerID).addEventListener("click", (event) => {
-    if (event.target instanceof HTMLButtonElement) handleClick(event.target.value);
+    if (event.target instanceof HTMLButtonElement) handleClick(event.target);
   });
 }
 
-listenToButtons("nodes", (nodeID) => updateParameters({ page: "", node: nodeID === getParameters().get("node") ? "" : nodeID }));
-listenToButtons("pages", (page) => {
-  updateParameters({ page });
+listenToButtons("nodes", (button) => updateParameters({ page: "", node: button.getAttribute("aria-pressed") === "true" ? "" : button.value }));
+listenToButtons("selection", () => updateParameters({ page: "", node: "" }));
+listenToButtons("pages", (button) => {
+  updateParameters({ page: button.value });
   getElement("partition-list").scrollTop = 0;
 });
 getElement("lookup").addEventListener("submit", (event) => {

@@ -4,10 +4,12 @@ import { createTemplate, getElement, updateChildren } from "./dom.js";
 import { formatLatency, formatTime, setSamples } from "./timeline.js";
 
 /** @import { Content, Template } from "./dom.js" */
-/** @import { LeaderChange, LookupView, NodeView, PartitionView, View } from "./types.js" */
+/** @import { LookupView, NodeView, PartitionView, View } from "./types.js" */
 
 /** @type {(count: number) => string} */
 const formatCount = (count) => Math.round(count).toLocaleString("en");
+/** @type {(rate: number | null) => string} */
+const formatRate = (rate) => rate === null ? "–" : rate < 1 ? String(+rate.toPrecision(1)) : formatCount(rate);
 /** @type {(counts: number[]) => number} */
 const sumCounts = (counts) => counts.reduce((total, count) => total + count, 0);
 /** @type {(partition: PartitionView) => string} */
@@ -19,14 +21,41 @@ const createBadge = (state) => createTemplate("span", { class: `badge ${state}` 
 /** @type {(detail: string | undefined) => Template} */
 const createDetail = (detail) => createTemplate("div", { class: "detail muted" }, detail ?? "");
 
+/** @type {(id: string, title: string, value: Content, detail: string, isBad?: boolean) => Template} */
+const createCard = (id, title, value, detail, isBad) => createTemplate("div", { id: `${id}-card`, class: isBad ? "bad" : "" },
+  createTemplate("dt", {}, title), createTemplate("dd", { class: "value" }, value), createTemplate("dd", { class: "muted" }, detail));
+
+/**
+ * @param {number | null} byteCount
+ * @returns {string}
+ */
+function formatBytes(byteCount) {
+  if (byteCount === null) return "–";
+  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
+  const exponent = Math.max(0, units.findLastIndex((_, index) => byteCount >= 1024 ** index));
+  const value = byteCount / 1024 ** exponent;
+  return `${+value.toFixed(value < 10 ? 1 : 0)} ${units[exponent]}`;
+}
+
+/**
+ * @param {View} view
+ * @returns {void}
+ */
+function renderBusiest({ busiest_partition: partition, busiest_key: key }) {
+  const meanWait = key?.wait_ms ? ` of ${formatLatency(key.wait_ms / Math.max(key.wait_count, 1))} on average` : "";
+  updateChildren(getElement("busiest"), [
+    createCard("busiest-partition", "Busiest partition, by commits", partition ? `Partition ${partition.id}` : "–", !partition ? "no commits reported" :
+      `${formatRate(partition.commits_per_second)} commits/s; leader: ${formatLeader(partition)}; first key: ${partition.start}`),
+    createCard("busiest-key", "Busiest key, by lock waits in the last 5 to 10 s", key ? createTemplate("div", { class: "key" }, key.key) : "–",
+      key ? `partition ${key.partition}; ${formatCount(key.wait_count)} waits${meanWait}, ${formatCount(key.refusal_count)} refused` : "no lock waits reported"),
+  ]);
+}
+
 /**
  * @param {View} view
  * @returns {void}
  */
 function renderSummary(view) {
-  /** @type {(id: string, title: string, value: string, detail: string, isBad?: boolean) => Template} */
-  const createCard = (id, title, value, detail, isBad) => createTemplate("div", { id: `${id}-card`, class: isBad ? "bad" : "" },
-    createTemplate("dt", {}, title), createTemplate("dd", { class: "value" }, value), createTemplate("dd", { class: "muted" }, detail));
   const { nodes, metadata } = view;
   const reachableCount = nodes.filter((node) => node.reachable).length;
   const faultCount = view.unavailable_count + view.unwritable_count;
@@ -58,11 +87,11 @@ function renderSummary(view) {
 function createLeaderCell(node, maxLeaderCount) {
   const count = createTemplate("span", { class: "leader-count" }, String(node.leader_count));
   if (!node.state.startsWith("drain")) {
-    return createCell("", createTemplate("progress", { class: "optional", max: maxLeaderCount, value: node.leader_count }), count);
+    return createCell("", createTemplate("progress", { max: maxLeaderCount, value: node.leader_count }), count);
   }
   const movedCount = node.drain_total - node.leader_count;
-  return createCell("", createTemplate("progress", { class: "optional drain", value: node.drain_total ? movedCount / node.drain_total : 1 }), count,
-    createTemplate("span", { class: "optional muted" }, node.drain_total ? ` (${movedCount} of ${node.drain_total} moved away)` : ""));
+  return createCell("", createTemplate("progress", { class: "drain", value: node.drain_total ? movedCount / node.drain_total : 1 }), count,
+    createTemplate("span", { class: "drain-count muted" }, node.drain_total ? ` (${movedCount} of ${node.drain_total} moved away)` : ""));
 }
 
 /** @type {(node: NodeView) => string[]} */
@@ -81,26 +110,39 @@ function renderNodes(nodes, selectedID) {
   const getRank = (node) => node.state !== "up" || listFaults(node).length > 0 ? 0 : 1;
   updateChildren(getElement("nodes"), nodes.toSorted((a, b) => getRank(a) - getRank(b)).map((node) => {
     const isSelected = node.id === selectedID;
-    const figures = [formatCount(node.replica_count), formatCount(node.open_transactions), `${formatCount(node.resident_bytes / 2 ** 20)} MiB`];
+    const figures = [formatCount(node.replica_count), formatCount(node.open_transactions), formatBytes(node.resident_bytes)];
     return createTemplate("tr", { "data-key": node.id, class: isSelected ? "selected" : "" },
       createCell("", createTemplate("button", { class: "link", value: node.id, "aria-pressed": String(isSelected) }, `Node ${node.id}`)),
       createCell("", ...[node.state, ...listFaults(node)].map(createBadge), createDetail(node.detail)),
       createLeaderCell(node, maxLeaderCount),
-      createCell("optional", node.address), createCell("optional", node.zone ?? "–"),
-      ...figures.map((figure) => createCell("optional number", node.reachable ? figure : "–")));
+      createCell("zone", node.zone ?? "–"), createCell("", node.address),
+      ...figures.map((figure) => createCell("number", node.reachable ? figure : "–")));
   }));
 }
 
 /**
+ * Shows the button that clears the filter, which works for a node without a row too.
  * @param {View} view
- * @param {string} selectedID
  * @returns {void}
  */
-function renderPartitions(view, selectedID) {
+function renderSelection({ nodes, selected_node: nodeID, selection_error: error }) {
+  const notices = [];
+  if (error) notices.push(`Ignored in the URL: ${error}.`);
+  if (nodeID !== "0") {
+    notices.push(nodes.some((node) => node.id === nodeID) ? `Only partitions with a replica on node ${nodeID}.` : `Node ${nodeID} is not a member of the cluster.`);
+  }
+  updateChildren(getElement("selection"), notices.length ? [`${notices.join(" ")} `, createTemplate("button", {}, "Clear filter")] : []);
+}
+
+/**
+ * @param {View} view
+ * @returns {void}
+ */
+function renderPartitions(view) {
   const offset = view.page * view.page_size;
   const end = offset + view.partitions.length;
   updateChildren(getElement("partition-caption"),
-    [`${formatCount(Math.min(offset + 1, end))}–${formatCount(end)} of ${formatCount(view.match_count)}${selectedID ? ` on node ${selectedID}` : ""}`]);
+    [`${formatCount(Math.min(offset + 1, end))}–${formatCount(end)} of ${formatCount(view.match_count)}${view.selected_node === "0" ? "" : ` on node ${view.selected_node}`}`]);
   const lastPage = Math.max(0, Math.ceil(view.match_count / view.page_size) - 1);
   const targets = { First: 0, Previous: Math.max(view.page - 1, 0), Next: Math.min(view.page + 1, lastPage), Last: lastPage };
   // The attribute disabled would take the focus from a button.
@@ -110,8 +152,9 @@ function renderPartitions(view, selectedID) {
     createTemplate("tr", { "data-key": partition.id === "0" ? partition.start : partition.id },
       createCell("", partition.id === "0" ? "?" : partition.id), createCell("", createBadge(partition.state), createDetail(partition.detail)),
       createCell("leader", formatLeader(partition)), createCell("key", partition.start),
-      createCell("optional", partition.voters.join(", ") || "–"), createCell("optional", partition.learners.join(", ") || "–"),
-      createCell("optional number", formatCount(partition.open_transactions)))));
+      createCell("number commit-rate", formatRate(partition.commits_per_second)), createCell("number size", formatBytes(partition.size_bytes)),
+      createCell("number", partition.leader === "0" ? "–" : formatCount(partition.open_transactions)),
+      createCell("", partition.voters.join(", ") || "–"), createCell("", partition.learners.join(", ") || "–"))));
 }
 
 /**
@@ -122,31 +165,33 @@ function renderLookup(lookup) {
   const partition = lookup?.partition;
   updateChildren(getElement("lookup-result"), !partition ? [lookup?.error ?? ""] : [
     `Partition ${partition.id === "0" ? "?" : partition.id} `, createBadge(partition.state),
-    `leader: ${formatLeader(partition)}; voters: ${partition.voters.join(", ") || "unknown"}`, createDetail(partition.detail),
+    `leader: ${formatLeader(partition)}; voters: ${partition.voters.join(", ") || "unknown"}; ` +
+      `commits/s: ${formatRate(partition.commits_per_second)}; size: ${formatBytes(partition.size_bytes)}`, createDetail(partition.detail),
     createTemplate("div", { class: "key" }, `from ${partition.start} to ${lookup.end || "the end"}`)]);
 }
 
 /**
- * @param {LeaderChange[]} changes
+ * @param {View} view
  * @returns {void}
  */
-function renderChanges(changes) {
+function renderChanges({ changes, metadata }) {
   const rows = changes.map((change) => createTemplate("tr", { "data-key": `${change.partition} ${change.term}` },
-    createCell("", formatTime(change.time)), createCell("", change.partition),
+    createCell("", formatTime(change.time)), createCell("", change.partition === metadata.id ? "metadata" : change.partition),
     createCell("", change.from === "0" ? `→ ${change.to}` : `${change.from} → ${change.to}`), createCell(change.kind, change.kind)));
   updateChildren(getElement("changes"), rows.length ? rows : [createTemplate("tr", {}, createTemplate("td", { class: "muted", colspan: 4 }, "None"))]);
 }
 
 /**
  * @param {View} view
- * @param {string} selectedID The node whose partitions view lists, or "".
  * @returns {void}
  */
-export function renderView(view, selectedID) {
+export function renderView(view) {
   renderSummary(view);
-  renderNodes(view.nodes, selectedID);
-  renderPartitions(view, selectedID);
+  renderBusiest(view);
+  renderNodes(view.nodes, view.selected_node);
+  renderSelection(view);
+  renderPartitions(view);
   renderLookup(view.lookup);
-  renderChanges(view.changes);
+  renderChanges(view);
   setSamples(view.samples);
 }

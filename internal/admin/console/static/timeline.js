@@ -4,10 +4,13 @@ import { createTemplate, getElement, updateChildren } from "./dom.js";
 
 /** @import { Template } from "./dom.js" */
 /** @import { Sample } from "./types.js" */
+/** @typedef {{time: number, index: number, switches: number, failovers: number, isUnknown: boolean, isPartial: boolean}} Bar */
 
 const margin = { left: 58, right: 8, top: 10, bottom: 22 };
 const barHeight = 44;
 const barGap = 18;
+// A narrower rectangle could fall between two pixels.
+const minBarWidth = 2;
 const minExponent = -1;
 // The time axis has room for at least this many samples.
 const minSampleCount = 30;
@@ -53,6 +56,29 @@ export function setSamples(allSamples) {
   drawTimeline();
 }
 
+/**
+ * Sums the samples of every secondsPerBar seconds. The bars are aligned to Unix time, so a
+ * refresh does not regroup them. A bar's index is that of its first second in samples.
+ * @param {number} secondsPerBar
+ * @returns {Bar[]}
+ */
+function groupSamples(secondsPerBar) {
+  /** @type {Bar[]} */
+  const bars = [];
+  samples.forEach((sample, index) => {
+    const offset = (sample.time / 1000) % secondsPerBar;
+    if (offset === 0 || index === 0) {
+      bars.push({ time: sample.time, index: index - offset, switches: 0, failovers: 0, isUnknown: false, isPartial: false });
+    }
+    const bar = bars[bars.length - 1];
+    bar.switches += sample.switches;
+    bar.failovers += sample.failovers;
+    bar.isUnknown ||= sample.nodes === 0;
+    bar.isPartial ||= sample.nodes > 0 && sample.nodes < sample.members;
+  });
+  return bars;
+}
+
 /** @returns {void} */
 function drawTimeline() {
   if (samples.length === 0 || getColumnWidth() <= 0) return;
@@ -62,7 +88,9 @@ function drawTimeline() {
   const plotBottom = barBottom - barHeight - barGap;
   const columnWidth = getColumnWidth();
   const maxExponent = Math.ceil(Math.log10(Math.max(10, ...samples.map((sample) => sample.p99_ms))));
-  const maxChangeCount = Math.max(1, ...samples.map((sample) => sample.switches + sample.failovers));
+  const secondsPerBar = Math.ceil(minBarWidth / columnWidth);
+  const bars = groupSamples(secondsPerBar);
+  const maxChangeCount = Math.max(1, ...bars.map((bar) => bar.switches + bar.failovers));
   /** @type {(index: number) => number} */
   const getX = (index) => margin.left + index * columnWidth;
   /** @type {(milliseconds: number) => number} */
@@ -78,6 +106,7 @@ function drawTimeline() {
   for (let exponent = minExponent; exponent <= maxExponent; exponent++) addGridLine(getY(10 ** exponent), formatLatency(10 ** exponent));
   addGridLine(barBottom - barHeight, String(maxChangeCount));
   addGridLine(barBottom, "switches");
+  if (secondsPerBar > 1) axes.push(createTemplate("text", { x: margin.left - 8, y: height - 4, "text-anchor": "end" }, `per ${secondsPerBar} s`));
   ["start", "middle", "end"].forEach((anchor, half) => {
     const index = Math.round((half * samples.length) / 2);
     axes.push(createTemplate("text", { x: getX(index), y: height - 4, "text-anchor": anchor }, formatTime(samples[0].time + (index - 1) * 1000)));
@@ -85,22 +114,23 @@ function drawTimeline() {
 
   /** @type {Template[]} */
   const columns = [];
-  samples.forEach((sample, index) => {
+  const selectedBar = bars.findLast((bar) => bar.time <= selectedTime);
+  for (const bar of bars) {
     /** @type {(className: string, top: number, bottom: number) => number} */
     const addRectangle = (className, top, bottom) => columns.push(createTemplate("rect",
-      { "data-key": `${sample.time} ${className}`, class: className, x: getX(index), width: columnWidth, y: top, height: bottom - top }));
-    if (sample.nodes === 0) addRectangle("unknown", margin.top, barBottom);
-    else if (sample.nodes < sample.members) addRectangle("partial", barBottom + 2, barBottom + 6);
+      { "data-key": `${bar.time} ${className}`, class: className, x: getX(bar.index), width: secondsPerBar * columnWidth, y: top, height: bottom - top }));
+    if (bar.isUnknown) addRectangle("unknown", margin.top, barBottom);
+    if (bar.isPartial) addRectangle("partial", barBottom + 2, barBottom + 6);
     let bottom = barBottom;
     for (const kind of /** @type {const} */ (["switches", "failovers"])) {
-      if (sample[kind] === 0) continue;
-      const top = bottom - Math.max((sample[kind] / maxChangeCount) * barHeight, 2);
+      if (bar[kind] === 0) continue;
+      const top = bottom - Math.max((bar[kind] / maxChangeCount) * barHeight, 2);
       addRectangle(`${kind} band`, margin.top, plotBottom);
       addRectangle(`${kind} bar`, top, bottom);
       bottom = top;
     }
-    if (sample.time === selectedTime) addRectangle("selected", margin.top, barBottom);
-  });
+    if (bar === selectedBar) addRectangle("selected", margin.top, barBottom);
+  }
   const lines = /** @type {const} */ (["p99", "p50"]).map((percentile) => {
     // A sample without commits breaks the line. "h0" makes an isolated point visible.
     const steps = samples.map((sample, index) => sample.commits === 0 ? "" :
