@@ -70,23 +70,60 @@ func (c *testCluster) parseTransactionID(text string) client.TransactionID {
 	return id
 }
 
+// createStoppedCluster gives the nodes the data directories in directory, and an hour between the controller's rounds.
+func createStoppedCluster(t *testing.T, directory string, stored storedRelease) *releasedCluster {
+	// This start only chooses the nodes' arguments, and reserves their ports.
+	options := localcluster.Options{SplitKeys: []string{"m"}, ServerArguments: []string{"--placement-interval=1h"}}
+	c := &releasedCluster{testCluster: startLocalCluster(context.Background(), t, testTimeout, options)}
+	t.Cleanup(func() { c.requireSuccess(c.Stop()) })
+	c.requireSuccess(c.Stop())
+	c.ID = stored.ClusterID
+	for index := range c.Nodes {
+		node := &c.Nodes[index]
+		node.Arguments = append(node.Arguments, "--cluster-id", c.ID)
+		source := filepath.Join(directory, filepath.Base(node.DataDirectory))
+		c.requireSuccess(errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(source, node.DataDirectory)))
+	}
+	return c
+}
+
+func TestConnectedClientLearnsAdoptedIdentity(t *testing.T) {
+	t.Parallel()
+	directory, stored, _ := extractStoredRelease(t, 1)
+	c := createStoppedCluster(t, directory, stored)
+	// This run replaces the stored addresses, so that the client can connect to all nodes.
+	c.restartNodes(founderIDs...)
+	c.runCommand("txn", "-e", "put early 1", "-e", "put z-early 1")
+	c.requireSuccess(c.Stop())
+	for index := range c.Nodes {
+		c.Nodes[index].Arguments = append(c.Nodes[index].Arguments, "--placement-interval=1s")
+	}
+	c.restartNodes(founderIDs...)
+	c.attachToCluster()
+	c.requireSuccess(c.store.Preload(c.ctx))
+	if c.store.GetClusterIdentity() != "" {
+		t.Skip("the activation preceded the client's connections")
+	}
+	c.waitForFormatVersion(format.LatestVersion)
+	// The first transaction has its ID before the client can learn the identity.
+	var id client.TransactionID
+	for range 2 {
+		txn := c.store.Begin()
+		_, _, err := txn.Get(c.ctx, []byte("alice"))
+		c.requireSuccess(err)
+		id = txn.ID()
+		txn.Rollback()
+	}
+	c.waitUntilNoTransactions()
+	c.requireStatus(id, client.StatusAborted)
+}
+
 func TestStoredDataDirectoriesOpenWhole(t *testing.T) {
 	t.Parallel()
 	runForEachRelease(t, func(t *testing.T, formatVersion uint32) {
 		t.Parallel()
 		directory, stored, expected := extractStoredRelease(t, formatVersion)
-		// This start only chooses the nodes' arguments, and reserves their ports.
-		options := localcluster.Options{SplitKeys: []string{"m"}, ServerArguments: []string{"--placement-interval=1h"}}
-		c := &releasedCluster{testCluster: startLocalCluster(context.Background(), t, testTimeout, options)}
-		t.Cleanup(func() { c.requireSuccess(c.Stop()) })
-		c.requireSuccess(c.Stop())
-		c.ID = stored.ClusterID
-		for index := range c.Nodes {
-			node := &c.Nodes[index]
-			node.Arguments = append(node.Arguments, "--cluster-id", c.ID)
-			source := filepath.Join(directory, filepath.Base(node.DataDirectory))
-			c.requireSuccess(errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(source, node.DataDirectory)))
-		}
+		c := createStoppedCluster(t, directory, stored)
 		// Without rounds of the controller, the cluster serves at the stored version.
 		c.restartNodes(founderIDs...)
 		require.Contains(t, c.runCommand("get", "alice"), expected["alice"])

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -67,8 +68,9 @@ func (s *Server) newClientSession(conn *transport.Conn, limited *connlimit.Conn)
 	}
 }
 
-// serveClient passes requests to the node until the connection ends.
-func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) error {
+// serveClient passes requests to the node until the connection ends. hadIdentity is false if
+// the handshake may precede the adoption of an identity by a cluster of format version 1.
+func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadIdentity bool) error {
 	defer conn.Close()
 	c := s.newClientSession(conn, limited)
 	conn.MeterSendBuffer(c.Charge)
@@ -80,6 +82,14 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 			return err
 		}
 		request, release := received.request, received.release
+		// A client learns the identity only in a handshake, and its IDs need the identity's tag for a definite
+		// status. It resends these requests on a new connection, unlike those that address a node.
+		if !hadIdentity && isUserTransaction(request) && s.hasClusterIdentity() {
+			if release != nil {
+				release()
+			}
+			return net.ErrClosed
+		}
 		limited.RecordActivity()
 		c.waitForCapacity()
 		var sender env.Sender = c
@@ -102,6 +112,10 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn) erro
 			s.node.CallAfterHandling(request.PartitionId, maxHoldDuration, release)
 		}
 	}
+}
+
+func isUserTransaction(request *api.Request) bool {
+	return request.GetPartitionId() != api.MetadataPartitionID && (request.GetStatement() != nil || request.GetCommit() != nil)
 }
 
 // waitForCapacity blocks a client's reader, and through TCP the client, while

@@ -43,6 +43,7 @@ func (s *Server) listen(address *net.TCPAddr) error {
 
 // acceptConnection serves tcp, which counts as limited until it has ended or proved to be a peer's.
 func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
+	hadIdentity := s.hasClusterIdentity()
 	conn, err := s.acceptor.Accept(context.Background(), tcp)
 	if err == nil {
 		err = s.watchConnection(limited, conn.GetTLSState())
@@ -58,7 +59,7 @@ func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
 	// A new goroutine leaves the handshake's large stack behind.
 	go func() {
 		defer limited.Close()
-		serve := func(conn *transport.Conn) error { return s.serveClient(conn, limited) }
+		serve := func(conn *transport.Conn) error { return s.serveClient(conn, limited, hadIdentity) }
 		if conn.IsPeer() {
 			limited.Exempt()
 			serve = s.network.Serve
@@ -68,6 +69,8 @@ func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
 		}
 	}()
 }
+
+func (s *Server) hasClusterIdentity() bool { return s.node.GetClusterRecord().GetIdentity() != "" }
 
 // isDisconnect reports whether err is an ordinary end of a connection.
 func isDisconnect(err error) bool {
