@@ -46,7 +46,7 @@ func runMistakeSeed(seed uint64, trace io.Writer) sim.Result {
 func (r *mistakeRun) runWithUndo() {
 	r.scheduleMistake(r.replaceDisks)
 	r.RunWorkloadUnderFaults()
-	for lost := waitForLostPartitions(r.RandomRun.Injector.Cluster); len(lost) > 0; lost = waitForLostPartitions(r.RandomRun.Injector.Cluster) {
+	for lost := waitForLostPartitions(r.Cluster); len(lost) > 0; lost = waitForLostPartitions(r.Cluster) {
 		if len(r.originals) == 0 {
 			r.recoverNewChildren(lost)
 			break
@@ -92,7 +92,7 @@ func (r *mistakeRun) runWithForeignNodes() {
 
 func (r *mistakeRun) runWithAcceptedLoss() {
 	l := r.runLedger(r.replaceDisks)
-	lost := waitForLostPartitions(r.RandomRun.Injector.Cluster)
+	lost := waitForLostPartitions(r.Cluster)
 	plan := r.RecoverPartitions()
 	for _, partition := range lost {
 		isReported := slices.ContainsFunc(plan.Partitions, func(p *unsaferecovery.PartitionRecovery) bool { return p.Partition.Id == partition.Id && p.HasLoss() })

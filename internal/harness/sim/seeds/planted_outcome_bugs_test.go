@@ -35,7 +35,7 @@ var plantedListingBugs = []plantedBug{
 		"",
 	}}},
 	{"an unrecorded commit after a resent first statement", "../client/commit.go", []replacement{{
-		"!p.needsFence && ",
+		"!p.needsAbortRecord && ",
 		"",
 	}}},
 }
