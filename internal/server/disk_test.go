@@ -66,8 +66,17 @@ func TestDeletesEmptyFullDiskAfterRestart(t *testing.T) {
 			cluster := startOnSmallDisk(t, smallDiskBytes)
 			ctx, store := connectClient(t, cluster)
 			batchRowCount, rowCount := 1<<20/valueBytes, 0
-			// A compaction can fill the disk for a moment.
-			for refusalCount := 0; refusalCount < 3; {
+			listCluster := func(subject string) string {
+				output, err := exec.Command(cluster.Nodes[0].Arguments[0], subject, "list", "--endpoints", cluster.Nodes[0].Address).CombinedOutput()
+				require.NoError(t, err, "%s", output)
+				return string(output)
+			}
+			// A compaction can fill the disk for seconds, so the listings are taken between two refusals.
+			var nodeList, partitionList string
+			for refusalCount := 0; refusalCount < 4; {
+				if refusalCount == 3 {
+					nodeList, partitionList = listCluster("node"), listCluster("partition")
+				}
 				if err := putRandomRows(ctx, store, rowCount, batchRowCount, valueBytes); err == nil {
 					rowCount, refusalCount = rowCount+batchRowCount, 0
 				} else {
@@ -76,12 +85,8 @@ func TestDeletesEmptyFullDiskAfterRestart(t *testing.T) {
 					time.Sleep(time.Second)
 				}
 			}
-			output, err := exec.Command(cluster.Nodes[0].Arguments[0], "node", "list", "--endpoints", cluster.Nodes[0].Address).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			require.Contains(t, string(output), "disk is full")
-			output, err = exec.Command(cluster.Nodes[0].Arguments[0], "partition", "list", "--endpoints", cluster.Nodes[0].Address).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			require.Regexp(t, "unwritable +accepts only reads and deletes: node 1", string(output))
+			require.Contains(t, nodeList, "disk is full")
+			require.Regexp(t, "unwritable +accepts only reads and deletes: node 1", partitionList)
 
 			require.NoError(t, cluster.Restart(1))
 			fullBytes := getUsedBytes(t, cluster)
