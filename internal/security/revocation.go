@@ -58,10 +58,19 @@ func readRevocationLists(directory string, authorities []*x509.Certificate) (lis
 	return lists, nil
 }
 
-// checkListSignature fails if some of authorities have the name of list's issuer, and none has signed it.
+// isListIssuer prefers the key ID. The name would also match the successor of a replaced authority,
+// and a list with a damaged name would match none, and so revoke nothing without an error.
+func isListIssuer(authority *x509.Certificate, list *x509.RevocationList) bool {
+	if len(authority.SubjectKeyId) > 0 && len(list.AuthorityKeyId) > 0 {
+		return bytes.Equal(authority.SubjectKeyId, list.AuthorityKeyId)
+	}
+	return bytes.Equal(authority.RawSubject, list.RawIssuer)
+}
+
+// checkListSignature fails if some of authorities match list's issuer, and none has signed it.
 func checkListSignature(list *x509.RevocationList, authorities []*x509.Certificate) (err error) {
 	for _, authority := range authorities {
-		if bytes.Equal(authority.RawSubject, list.RawIssuer) {
+		if isListIssuer(authority, list) {
 			if err = authority.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature); err == nil {
 				break
 			}

@@ -1,7 +1,9 @@
 package security
 
 import (
+	"bytes"
 	"crypto/x509"
+	"encoding/pem"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -44,4 +46,27 @@ func TestRevocationListAccumulatesAndMustBeIntact(t *testing.T) {
 		require.ErrorContains(t, credentials.Reload(), revocationFile)
 	}
 	require.Equal(t, 2, credentials.GetRevokedCount())
+}
+
+func TestRevocationListIsMatchedToAuthorityByKey(t *testing.T) {
+	previous, next := Options{Directory: t.TempDir(), Name: "authority"}, Options{Directory: t.TempDir(), Name: "authority"}
+	require.NoError(t, CreateAuthority(previous))
+	require.NoError(t, CreateAuthority(next))
+	directory := t.TempDir()
+	require.NoError(t, CreateCertificate(next.Directory, RoleNode, []string{"db1.test"}, Options{Directory: directory}))
+	loadWithList := func(issuer Options, issuerName string) (*NodeCredentials, error) {
+		path, err := RevokeCertificates(issuer.Directory, []*big.Int{big.NewInt(1)})
+		require.NoError(t, err)
+		_, blocks, err := readPEMFile(path)
+		require.NoError(t, err)
+		blocks[0].Bytes = bytes.Replace(blocks[0].Bytes, []byte(issuer.Name), []byte(issuerName), 1)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, revocationFile), pem.EncodeToMemory(blocks[0]), 0o644))
+		return LoadNodeCredentials(directory, "db1.test")
+	}
+
+	credentials, err := loadWithList(previous, previous.Name)
+	require.NoError(t, err, "list of a replaced authority with the same name")
+	require.Equal(t, 1, credentials.GetRevokedCount())
+	_, err = loadWithList(next, "Authority")
+	require.ErrorContains(t, err, "no intact revocation list", "list with a damaged issuer name")
 }
