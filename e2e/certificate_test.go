@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -253,4 +254,22 @@ func TestAuthorityReplacementFailsNoPayment(t *testing.T) {
 	trustAuthorities(readAuthority())
 	time.Sleep(time.Second)
 	stopAndCheck()
+}
+
+func TestGatewayCallOutlastsPreviousNodeCertificate(t *testing.T) {
+	c := startSecureCluster(t)
+	previous := c.renewNodeCertificate("1h", c.Nodes...)
+	target := gateway.NewGatewayClient(c.dialSecureGateway(c.GetClientConfig().TLS))
+	holder := c.begin(c.connect(true), rows{"bob": "10"})
+	request := c.newGatewayCommit(target, "bob")
+	ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+	defer cancel()
+	result := startTask(func() error { _, err := target.Commit(ctx, request); return err })
+	c.requireWaiter(holder.ID(), result)
+	c.renewNodeCertificate("1h", c.Nodes...)
+	c.installRevocation("--serial", previous.SerialNumber.Text(16))
+	c.reloadCertificates(c.Nodes...)
+	c.requireSuccess(holder.Commit(c.ctx))
+	c.requireSuccess(<-result)
+	c.requireRows(rows{"bob": "11"})
 }

@@ -108,6 +108,11 @@ func (c *NodeCredentials) Reload() (err error) {
 		}
 		return nil
 	}
+	// A client that outlasts a reload, to finish the gateway's calls, must be able to reconnect
+	// after the previous certificate has expired or is revoked.
+	loaded.config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &c.GetConfig().Certificates[0], nil
+	}
 	c.current.Store(loaded)
 	c.endInvalidConnections(func(time.Time) bool { return true })
 	return nil
