@@ -54,6 +54,31 @@ CPU time of the serving node in about 8 s, two rounds each, on a shared machine 
 The second row includes building the status of 30,000 replicas, which a real cluster spreads over
 its nodes. 600 nodes were tested only against a fake cluster, for the poll rate and the state's size.
 
+## Load, sizes and the busiest key
+
+The only figure per partition was its count of open transactions, which can be highest on an idle one.
+
+- The commit rate was already in every status, so it adds no request.
+- The busiest key comes from the diagnostics, which each poll now requests with a limit of 3. They
+  count lock waits. Counting accesses per key would add work to every commit, so a key that is only
+  changed with `Add` is not named.
+- Sizes may read the disk. They use the separate request of `partition list`, in the background, once
+  per ten poll intervals. A size is dropped when its partition splits.
+
+CPU time of one node with 30,000 empty partitions and one polling viewer in 20 s, in alternating runs
+with at most 2.4% steal time. Partitions with rows were not measured.
+
+| Build | CPU time | State |
+|---|---|---|
+| Without these figures | 3.48, 3.98, 4.33 s | 56 kB |
+| With them | 4.27, 4.21, 3.99 s | 60 kB |
+
+## Narrow and stale pages
+
+At 360 px a second of the full timeline is narrower than a pixel. A minimum width would let a bar
+cover its neighbor, so a bar sums as many seconds as it needs for 2 px. Tables scroll horizontally
+and hide no column. A stale page is desaturated, since transparency reduces the contrast of its text.
+
 ## What failed
 
 - The browser test at 30,000 partitions once listed a single unknown range, and on two cores it timed
