@@ -254,3 +254,24 @@ func TestFormatVersion3RefusesRestrictedCertificate(t *testing.T) {
 		c.requireCode(err, codes.Unavailable)
 	}
 }
+
+// Expected to fail: the write must commit, since the reader has no prefix for its key.
+func TestKnownIssueEscalatedLockBlocksKeyBetweenPrefixes(t *testing.T) {
+	c := startSecureCluster(t)
+	_, config := c.issueWalletCertificate("wallet")
+	reader := c.connectWithCertificate(config).Begin()
+	defer reader.Rollback()
+	keys := [][]byte{[]byte("rate/eur")}
+	for index := range 2000 {
+		keys = append(keys, fmt.Appendf(nil, "m%01000d", index))
+	}
+	_, err := reader.GetMany(c.ctx, keys[:2]...)
+	c.requireSuccess(err)
+	c.commitRows(rows{"nina": "1"})
+	_, err = reader.GetMany(c.ctx, keys...)
+	c.requireSuccess(err)
+	result := startTask(func() error { return c.store.Put(c.ctx, []byte("nina"), []byte("2")) })
+	c.requireWaiter(reader.ID(), result)
+	reader.Rollback()
+	c.requireSuccess(<-result)
+}
