@@ -28,7 +28,7 @@ func WriteWith(path string, mode os.FileMode, writeContent func(*os.File) error)
 		return err
 	}
 	defer os.Remove(temporary.Name())
-	if err := errors.Join(writeContent(temporary), temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
+	if err := errors.Join(writeContent(temporary), temporary.Sync(), temporary.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(temporary.Name(), path); err != nil {
