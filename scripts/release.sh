@@ -13,7 +13,7 @@ cd "$root"
 name=handoffdb-$(git describe --tags --always --dirty)-linux-$(go env GOARCH)
 content=$staging_directory/$name
 GOOS=linux go build -trimpath -o "$content/handoffdb" ./cmd/handoffdb
-git ls-files -z 'README*' CHANGELOG.md 'LICENSE*' docs deploy examples api/gateway/gateway.proto peers/README.md | xargs -0 cp --parents -t "$content"
+git ls-files -z 'README*' CHANGELOG.md 'LICENSE*' clients docs deploy examples api/gateway/gateway.proto peers/README.md | xargs -0 cp --parents -t "$content"
 tar -C "$staging_directory" --owner=0 --group=0 -czf "$output_directory/$name.tar.gz" "$name"
 
 cd "$output_directory"
