@@ -6,7 +6,7 @@ Each fault below had a reproduction or a report. The fixes are by kind.
 
 - **Several addresses.** `net.Dialer` gives each address at least 2 s and stops at the first TCP connection, so a silent first address took a peer's whole 700 ms, and a refused handshake ended the search. The transport now races whole handshakes, 200 ms apart. Those of peers run one at a time: two that succeed reach the same node, and the later would replace the connection that the dialer keeps.
 - **Lookups inside timeouts.** Callers have their own timeouts of 0.7 to 2 s, and a dead first name server takes 5 s. Passing resolved addresses through every caller was rejected. Instead a lookup outlives its caller, and a dial waits 100 ms for it before it uses the previous result. Every caller that repeats therefore succeeds. A command that makes only one attempt can still time out on its first lookup.
-- **The node's own address.** Internal clients dial the listener in place of the advertised address, which remains the name for TLS. An in-process connection would save a socket, but is a second request path.
+- **The node's own address.** Internal clients dial a second listener on loopback in place of the advertised address, which remains the name for TLS. The first attempt dialed the main listener. That suits NAT, but not a firewall in front of a listener on one address, so the reproduction still failed. An in-process connection would save a socket, but is a second request path.
 
 ## File systems
 

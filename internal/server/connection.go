@@ -16,29 +16,37 @@ import (
 // acceptRetryInterval keeps a shortage of file descriptors from using a core.
 const acceptRetryInterval = 50 * time.Millisecond
 
+// listen also opens a port on loopback for the clients inside the process, with the same authentication.
 func (s *Server) listen(address *net.TCPAddr) error {
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return err
 	}
-	s.listenerAddress = listener.Addr().String()
-	go func() {
-		for {
-			tcp, err := listener.AcceptTCP()
-			switch {
-			case err != nil:
-				s.warn("accept failed", "error", err)
-				time.Sleep(acceptRetryInterval)
-			case !s.isReady.Load():
-				go s.serveBeforeReady(tcp, s.limits.connections.Add(tcp))
-			case s.checkRefusal() != nil:
-				tcp.Close()
-			default:
-				go s.acceptConnection(tcp, s.limits.connections.Add(tcp))
-			}
-		}
-	}()
+	loopback, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	s.loopbackAddress = loopback.Addr().String()
+	go s.acceptConnections(listener)
+	go s.acceptConnections(loopback)
 	return nil
+}
+
+func (s *Server) acceptConnections(listener *net.TCPListener) {
+	for {
+		tcp, err := listener.AcceptTCP()
+		switch {
+		case err != nil:
+			s.warn("accept failed", "error", err)
+			time.Sleep(acceptRetryInterval)
+		case !s.isReady.Load():
+			go s.serveBeforeReady(tcp, s.limits.connections.Add(tcp))
+		case s.checkRefusal() != nil:
+			tcp.Close()
+		default:
+			go s.acceptConnection(tcp, s.limits.connections.Add(tcp))
+		}
+	}
 }
 
 // acceptConnection serves tcp, which counts as limited until it has ended or proved to be a peer's.

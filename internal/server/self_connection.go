@@ -66,10 +66,10 @@ func (c *selfConnection[T]) retireLocked() {
 	c.isOpen = false
 }
 
-// newSelfContext makes a client reach the node at its listener. Behind NAT or a firewall, a node
+// newSelfContext makes a client reach the node on loopback. Behind NAT or a firewall, a node
 // may be unable to dial its own advertised address.
 func (s *Server) newSelfContext(ctx context.Context) context.Context {
-	return platform.NewRedirectingContext(ctx, s.config.Node.Node.Address, s.listenerAddress)
+	return platform.NewRedirectingContext(ctx, s.config.Node.Node.Address, s.loopbackAddress)
 }
 
 func (s *Server) getSelfConfig() client.Config {

@@ -86,8 +86,8 @@ type Server struct {
 	consoleAdmin  selfConnection[*admin.Admin]
 	activity      metrics.ActivityLog
 
-	// listenerAddress is where the process reaches its own port.
-	listenerAddress string
+	// loopbackAddress is where the process reaches its own node.
+	loopbackAddress string
 	// controllerErr is the result of the placement controller's latest attempt to connect.
 	controllerErr atomic.Pointer[error]
 
