@@ -16,9 +16,10 @@
  * Macros named BUG_* plant one bug each.
  */
 
+#include "properties.pml"
 #include "workloads.pml"
 
-/* Properties. check.sh selects one at a time for the planted bugs. */
+/* Properties. */
 #define ATOMICITY       1  /* all participants end the same way */
 #define AGREEMENT       2  /* client results and status answers match the logs */
 #define NO_LOST_UPDATE  4  /* a key counts every committed increment */
@@ -26,10 +27,6 @@
 #define EXACTLY_ONCE    16 /* a partition applies a transaction at most once */
 #define CONTEXT_KEPT    32 /* a planned switch alone loses no context */
 #define RESOLUTION      64 /* nothing stays prepared, even without a client */
-#ifndef PROPERTIES
-#define PROPERTIES 127
-#endif
-#define check(property, condition) assert(!(PROPERTIES & property) || (condition))
 
 /* Every mtype variable starts as NONE. */
 #define NONE 0
