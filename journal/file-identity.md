@@ -49,3 +49,6 @@ One node on Linux 7.3, one run each. The power loss is an image of the loop devi
 | tmpfs | | Serves after a restart | Serves the old row |
 
 NFS, ZFS and macOS were not tried.
+
+**Bug.** Once Btrfs recorded only the inode number, it shared no attribute with the other file systems. Outdated copies of all three nodes
+then served an old row after a copy from ext4 to Btrfs, or the reverse. Two identities of which only one is from Btrfs now contradict each other.

@@ -27,11 +27,17 @@ type fileIdentity struct {
 	InodeNumber     uint64 `json:"inode_number"`
 }
 
-// contradicts reports whether an attribute that both identities have differs.
+// contradicts reports whether an attribute that both identities have differs, or only one is from
+// Btrfs, which shares no attribute with the other file systems. An empty identity contradicts none.
 func (i fileIdentity) contradicts(other fileIdentity) bool {
+	if i == (fileIdentity{}) || other == (fileIdentity{}) {
+		return false
+	}
 	return isKnownToDiffer(i.InodeGeneration, other.InodeGeneration) || isKnownToDiffer(i.BirthTimeNanos, other.BirthTimeNanos) ||
-		isKnownToDiffer(i.InodeNumber, other.InodeNumber)
+		isKnownToDiffer(i.InodeNumber, other.InodeNumber) || i.hasOnlyInodeNumber() != other.hasOnlyInodeNumber()
 }
+
+func (i fileIdentity) hasOnlyInodeNumber() bool { return i == fileIdentity{InodeNumber: i.InodeNumber} }
 
 func isKnownToDiffer[T uint32 | int64 | uint64](first, second T) bool {
 	return first != 0 && second != 0 && first != second

@@ -88,3 +88,11 @@ func TestMissingAttributeContradictsNothing(t *testing.T) {
 		require.Equal(t, expected, other.contradicts(stored), "%+v", other)
 	}
 }
+
+func TestIdentityOnBtrfsContradictsOtherFileSystems(t *testing.T) {
+	onBtrfs := fileIdentity{InodeNumber: 3}
+	for other, expected := range map[fileIdentity]bool{{}: false, onBtrfs: false, {0, 0, 4}: true, {1, 2, 0}: true, {1, 0, 0}: true, {0, 2, 0}: true} {
+		require.Equal(t, expected, onBtrfs.contradicts(other), "%+v", other)
+		require.Equal(t, expected, other.contradicts(onBtrfs), "%+v", other)
+	}
+}
