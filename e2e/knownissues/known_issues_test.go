@@ -96,7 +96,7 @@ func (k knownIssue) expectFailure(t *testing.T, cpuList string) {
 	case status == 0 && k.isIntermittent:
 		t.Logf("the intermittent bug did not show: %.300s", lastLine)
 	case status == 0:
-		t.Errorf("the script passed; if its bug is fixed, replace it by a regular test, and update the README:\n%s", output)
+		t.Errorf("the script passed; if its bug is fixed, replace it by a regular test, and update docs/known-issues.md:\n%s", output)
 	default:
 		t.Errorf("the script returned %v, expected exit status 1 and a last line that matches %q:\n%s", err, k.reason, output)
 	}

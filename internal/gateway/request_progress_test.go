@@ -36,7 +36,7 @@ func TestKnownIssueOtherRequestsHideUnsentRequest(t *testing.T) {
 			ctx, cancel := context.WithTimeout(g.Context(), time.Second)
 			defer cancel()
 			g.workers.Go(func() { _, _ = g.caller.Get(ctx, &gatewayapi.GetRequest{Key: make([]byte, 2*minProgressBytes)}) }) // Only its bytes matter.
-			require.False(g, g.isClosedWithin(1), "the known issue is fixed: make this a regular test, and remove it from README.md")
+			require.False(g, g.isClosedWithin(1), "the known issue is fixed: make this a regular test, and remove it from docs/known-issues.md")
 		}
 		require.True(g, g.limits.requests.IsFull())
 	})

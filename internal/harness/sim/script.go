@@ -13,9 +13,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition"
 )
 
-// ExpectKnownIssue requires a failure that the README lists under "Known issues".
+// ExpectKnownIssue requires a failure that docs/known-issues.md lists.
 func (s *Script) ExpectKnownIssue(isShown bool, actual any) {
-	s.Require(isShown, "the result is %v, expected the known issue; once it is fixed, require the right result, and remove it from the README", actual)
+	s.Require(isShown, "the result is %v, expected the known issue; once it is fixed, require the right result, and remove it from docs/known-issues.md", actual)
 }
 
 // ScriptSeedCount is how often a script runs, each time with other latencies.

@@ -14,5 +14,5 @@ func TestKnownIssueLastingQueueCountsAsDistance(t *testing.T) {
 	for now := time.Duration(0); now < 3*roundTripPeriod; now += 100 * time.Millisecond {
 		detector.recordRoundTrip(400*time.Millisecond, now)
 	}
-	require.True(t, detector.isLimiting.Load(), "expected the known issue; once it is fixed, require the opposite, and remove it from the README")
+	require.True(t, detector.isLimiting.Load(), "expected the known issue; once it is fixed, require the opposite, and remove it from docs/known-issues.md")
 }
