@@ -39,3 +39,5 @@ A draft model of 3 → 5 and 5 → 3 lost a committed entry in both directions, 
 A non-voter reported that a change was committed, so the recovery skipped the old configuration, but the voters that
 replied lacked that entry. The floor must therefore include the commit of the newest configuration, whoever reported it.
 The corrected rule has not been searched. It needs an exhaustive model before it is implemented.
+
+The unfinished model of voter changes is `drafts/quorum_changes.pml`. Its latest floor rule has never been checked.
