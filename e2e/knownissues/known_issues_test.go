@@ -33,6 +33,8 @@ type knownIssue struct {
 	reason string
 	// isIntermittent lets the script pass.
 	isIntermittent bool
+	// isFixed requires the script to pass.
+	isFixed bool
 }
 
 func TestEveryScriptIsListed(t *testing.T) {
@@ -91,12 +93,14 @@ func (k knownIssue) expectFailure(t *testing.T, cpuList string) {
 	output, err := command.CombinedOutput()
 	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 	switch status, lastLine := command.ProcessState.ExitCode(), lines[len(lines)-1]; {
+	case k.isFixed:
+		require.NoError(t, err, "%s", output)
 	case status == 1 && regexp.MustCompile(k.reason).MatchString(lastLine):
 		t.Logf("failed as expected: %.300s", lastLine)
 	case status == 0 && k.isIntermittent:
 		t.Logf("the intermittent bug did not show: %.300s", lastLine)
 	case status == 0:
-		t.Errorf("the script passed; if its bug is fixed, replace it by a regular test, and update docs/known-issues.md:\n%s", output)
+		t.Errorf("the script passed; if its bug is fixed, set isFixed, and update docs/known-issues.md:\n%s", output)
 	default:
 		t.Errorf("the script returned %v, expected exit status 1 and a last line that matches %q:\n%s", err, k.reason, output)
 	}

@@ -3,7 +3,8 @@
 package knownissues
 
 var knownIssues = []knownIssue{
-	{name: "old-disk-asks-replaced-learner", reason: `but a read returned 100 without an error`},
+	{name: "old-disk-asks-replaced-learner", isFixed: true},
+	// The fault model of docs/failures.md has this case.
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
 
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`},
