@@ -10,6 +10,9 @@ const (
 	// coordinatorQueryInterval is how long a holder is idle before its coordinator is queried, and
 	// the time between such queries. A transaction that makes progress causes none.
 	coordinatorQueryInterval = time.Second
+	// detachedQueryDelay replaces that idle time for a holder with a detached statement. A paused gateway
+	// may send the statement after its caller has seen the abort elsewhere, so that no client releases it.
+	detachedQueryDelay = 100 * time.Millisecond
 	// maxCoordinatorQueryCount bounds the queries for live holders of one waiter per service.RetryInterval.
 	maxCoordinatorQueryCount = 16
 )
@@ -29,7 +32,7 @@ func (w *wounder) queryNextCoordinator(waiter *transaction, holders *[]*transact
 	for now := w.leader.Loop.Now(); len(*holders) > 0; {
 		c := (*holders)[0]
 		*holders = (*holders)[1:]
-		isIdle := c.state == stateOpen && now-c.activityTime >= coordinatorQueryInterval
+		isIdle := c.state == stateOpen && now-c.activityTime >= c.getCoordinatorQueryDelay()
 		if !isIdle || now < c.coordinatorQueryTime || c.ID.HomePartitionID() == w.leader.PartitionID {
 			continue
 		}
@@ -48,4 +51,12 @@ func (w *wounder) queryNextCoordinator(waiter *transaction, holders *[]*transact
 		})
 		return
 	}
+}
+
+// getCoordinatorQueryDelay returns how long c must be idle before its coordinator is queried.
+func (c *transaction) getCoordinatorQueryDelay() time.Duration {
+	if c.sequence>>api.StatementNumberShift != 0 {
+		return detachedQueryDelay
+	}
+	return coordinatorQueryInterval
 }

@@ -23,3 +23,19 @@ func TestIdleHolderEndsOnceItsCoordinatorHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestLateDetachedStatementBlocksWaiterOnlyBriefly(t *testing.T) {
+	for _, state := range []api.TransactionState{aborted, api.TransactionState_TRANSACTION_STATE_UNDECIDED} {
+		f := newFixture(t)
+		holder, id := f.begin(), api.NewTransactionID(f.GetWallTime(), f.GetRandom(), 2)
+		holder.header.Id = id[:]
+		f.requireResult(f.send(holder.newFirstDetachedStatement()), "")
+		f.advanceTime(woundDelay)
+		waiter := f.requireWaiting(f.begin().commit(newPut("a", "2")))
+		f.advanceTime(2 * service.RetryInterval)
+		f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: state}})
+		if expectsCommit := state == aborted; waiter.Response.GetOutcome().IsCommitted() != expectsCommit {
+			t.Errorf("home state %s: response is {%v}, expected a commit: %t", state, waiter.Response, expectsCommit)
+		}
+	}
+}

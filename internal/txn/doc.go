@@ -23,7 +23,7 @@
 // scheduling classes overtake each other, so a leader remembers a rollback for as long as an earlier
 // request is in the loop's queues, and for at least half a second. A gateway or a status query does not
 // always know all participants. If a transaction has been idle for 1 s and blocks another, the leader
-// therefore asks its coordinator whether it has ended.
+// therefore asks its coordinator whether it has ended. For a gateway's transaction it does so after 100 ms.
 //
 // A transaction that the leader aborts keeps its cause until the client has been told, or until its
 // timeout, since the client would rebuild a missing one. A failover loses it. Of those whose clients have
