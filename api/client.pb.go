@@ -3428,7 +3428,8 @@ type Announce struct {
 	FormatVersion  uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Upgrade        *ClusterUpgrade        `protobuf:"bytes,8,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	// Raises ClusterRecord.required_format_version durably. The other fields are then ignored.
-	RequiredFormatVersion uint32 `protobuf:"varint,9,opt,name=required_format_version,json=requiredFormatVersion,proto3" json:"required_format_version,omitempty"`
+	RequiredFormatVersion uint32         `protobuf:"varint,9,opt,name=required_format_version,json=requiredFormatVersion,proto3" json:"required_format_version,omitempty"`
+	Policy                *ClusterPolicy `protobuf:"bytes,470,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -3489,6 +3490,13 @@ func (x *Announce) GetRequiredFormatVersion() uint32 {
 		return x.RequiredFormatVersion
 	}
 	return 0
+}
+
+func (x *Announce) GetPolicy() *ClusterPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
 }
 
 // Makes node_id, which must be the receiver and have no replica, leave the
@@ -3889,12 +3897,13 @@ const file_client_proto_rawDesc = "" +
 	"\x11diagnostics_limit\x18\x03 \x01(\rR\x10diagnosticsLimit\x12%\n" +
 	"\x0eactivity_after\x18\n" +
 	" \x01(\x03R\ractivityAfter\x12(\n" +
-	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId\"\xc8\x01\n" +
+	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId\"\xfb\x01\n" +
 	"\bAnnounce\x12(\n" +
 	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +
 	"\aupgrade\x18\b \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\x126\n" +
-	"\x17required_format_version\x18\t \x01(\rR\x15requiredFormatVersion\" \n" +
+	"\x17required_format_version\x18\t \x01(\rR\x15requiredFormatVersion\x121\n" +
+	"\x06policy\x18\xd6\x03 \x01(\v2\x18.handoffdb.ClusterPolicyR\x06policy\" \n" +
 	"\x05Leave\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"1\n" +
 	"\fFindSplitKey\x12!\n" +
@@ -4022,6 +4031,7 @@ var file_client_proto_goTypes = []any{
 	(*BootstrapState)(nil),         // 56: handoffdb.BootstrapState
 	(*CutReply)(nil),               // 57: handoffdb.CutReply
 	(*ClusterUpgrade)(nil),         // 58: handoffdb.ClusterUpgrade
+	(*ClusterPolicy)(nil),          // 59: handoffdb.ClusterPolicy
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -4088,11 +4098,12 @@ var file_client_proto_depIdxs = []int32{
 	16, // 61: handoffdb.Read.range:type_name -> handoffdb.RangeRead
 	16, // 62: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
 	58, // 63: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	59, // 64: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

@@ -629,7 +629,9 @@ type Membership struct {
 	// first negotiation.
 	FormatVersion uint32 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Committed together with format version 2, in a cluster founded before it.
-	Upgrade       *ClusterUpgrade `protobuf:"bytes,3,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Upgrade *ClusterUpgrade `protobuf:"bytes,3,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	// Absent until the founding policy is changed. From format version 4 on.
+	Policy        *ClusterPolicy `protobuf:"bytes,470,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,77 @@ func (x *Membership) GetUpgrade() *ClusterUpgrade {
 	return nil
 }
 
+func (x *Membership) GetPolicy() *ClusterPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+// Where replicas and leaders belong. An absent policy means three replicas and no preference.
+type ClusterPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with every change. At least 1.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The voters of each user partition: 3 or 5, or 0 for 3.
+	ReplicaCount uint32 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// Leaders belong in these regions.
+	LeaderRegions []string `protobuf:"bytes,3,rep,name=leader_regions,json=leaderRegions,proto3" json:"leader_regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterPolicy) Reset() {
+	*x = ClusterPolicy{}
+	mi := &file_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterPolicy) ProtoMessage() {}
+
+func (x *ClusterPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterPolicy.ProtoReflect.Descriptor instead.
+func (*ClusterPolicy) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClusterPolicy) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ClusterPolicy) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *ClusterPolicy) GetLeaderRegions() []string {
+	if x != nil {
+		return x.LeaderRegions
+	}
+	return nil
+}
+
 // Gives a cluster of format version 1 its identity.
 type ClusterUpgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -698,7 +771,7 @@ type ClusterUpgrade struct {
 
 func (x *ClusterUpgrade) Reset() {
 	*x = ClusterUpgrade{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +783,7 @@ func (x *ClusterUpgrade) String() string {
 func (*ClusterUpgrade) ProtoMessage() {}
 
 func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +796,7 @@ func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterUpgrade.ProtoReflect.Descriptor instead.
 func (*ClusterUpgrade) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterUpgrade) GetIdentity() string {
@@ -748,14 +821,17 @@ type Member struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// With DECOMMISSIONING: the node may have been told to leave, so a cancellation is refused.
 	// It is not a state, since a build of format version 2 would take that for ACTIVE.
-	IsLeaving     bool `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	IsLeaving bool `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	// An operator has declared the unreachable node lost, so the outage of its zone does not
+	// suspend the replacement of its replicas. Cleared when the node answers.
+	IsLost        bool `protobuf:"varint,470,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +843,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +856,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetId() uint64 {
@@ -811,6 +887,13 @@ func (x *Member) GetIsLeaving() bool {
 	return false
 }
 
+func (x *Member) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
 // The format versions that a node supports, both included.
 type FormatRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -822,7 +905,7 @@ type FormatRange struct {
 
 func (x *FormatRange) Reset() {
 	*x = FormatRange{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +917,7 @@ func (x *FormatRange) String() string {
 func (*FormatRange) ProtoMessage() {}
 
 func (x *FormatRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +930,7 @@ func (x *FormatRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormatRange.ProtoReflect.Descriptor instead.
 func (*FormatRange) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FormatRange) GetMin() uint32 {
@@ -878,7 +961,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +973,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +986,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -939,7 +1022,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1034,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1047,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaderHint) GetPartitionId() uint64 {
@@ -998,7 +1081,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1093,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1106,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1083,7 +1166,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1178,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1191,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1251,7 +1334,7 @@ type ReplicaProgress struct {
 
 func (x *ReplicaProgress) Reset() {
 	*x = ReplicaProgress{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1346,7 @@ func (x *ReplicaProgress) String() string {
 func (*ReplicaProgress) ProtoMessage() {}
 
 func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1359,7 @@ func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaProgress.ProtoReflect.Descriptor instead.
 func (*ReplicaProgress) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaProgress) GetNodeId() uint64 {
@@ -1312,7 +1395,7 @@ type NodeProcess struct {
 
 func (x *NodeProcess) Reset() {
 	*x = NodeProcess{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1407,7 @@ func (x *NodeProcess) String() string {
 func (*NodeProcess) ProtoMessage() {}
 
 func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1420,7 @@ func (x *NodeProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
 func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeProcess) GetNodeId() uint64 {
@@ -1408,7 +1491,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1503,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1516,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -1596,7 +1679,7 @@ type FollowerLag struct {
 
 func (x *FollowerLag) Reset() {
 	*x = FollowerLag{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1691,7 @@ func (x *FollowerLag) String() string {
 func (*FollowerLag) ProtoMessage() {}
 
 func (x *FollowerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1704,7 @@ func (x *FollowerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerLag.ProtoReflect.Descriptor instead.
 func (*FollowerLag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FollowerLag) GetNodeId() uint64 {
@@ -1659,7 +1742,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1754,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1767,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -1729,7 +1812,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1824,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1837,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ActivitySample) GetUnixSecond() int64 {
@@ -1855,13 +1938,17 @@ type NodeStatus struct {
 	UnreachableIds []uint64 `protobuf:"varint,100,rep,packed,name=unreachable_ids,json=unreachableIds,proto3" json:"unreachable_ids,omitempty"`
 	// The partitions whose replica on the node has ReplicaStatus.awaits_split, also with leaders_only.
 	SplitAwaitingIds []uint64 `protobuf:"varint,101,rep,packed,name=split_awaiting_ids,json=splitAwaitingIds,proto3" json:"split_awaiting_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The newest policy that the node knows. Absent for the default.
+	Policy *ClusterPolicy `protobuf:"bytes,470,opt,name=policy,proto3" json:"policy,omitempty"`
+	// As in "handoffdb --version". Builds without format version 4 omit it.
+	BuildVersion  string `protobuf:"bytes,471,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1960,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1973,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -2057,6 +2144,20 @@ func (x *NodeStatus) GetSplitAwaitingIds() []uint64 {
 	return nil
 }
 
+func (x *NodeStatus) GetPolicy() *ClusterPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetBuildVersion() string {
+	if x != nil {
+		return x.BuildVersion
+	}
+	return ""
+}
+
 // A node resumes partitions only for the run of "partition recover" that holds its lock.
 type RecoveryLock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2070,7 +2171,7 @@ type RecoveryLock struct {
 
 func (x *RecoveryLock) Reset() {
 	*x = RecoveryLock{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2183,7 @@ func (x *RecoveryLock) String() string {
 func (*RecoveryLock) ProtoMessage() {}
 
 func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2196,7 @@ func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryLock.ProtoReflect.Descriptor instead.
 func (*RecoveryLock) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryLock) GetVersion() uint64 {
@@ -2123,7 +2224,7 @@ type LockRecovery struct {
 
 func (x *LockRecovery) Reset() {
 	*x = LockRecovery{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2236,7 @@ func (x *LockRecovery) String() string {
 func (*LockRecovery) ProtoMessage() {}
 
 func (x *LockRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2249,7 @@ func (x *LockRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecovery.ProtoReflect.Descriptor instead.
 func (*LockRecovery) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LockRecovery) GetRunId() uint64 {
@@ -2197,7 +2298,7 @@ type ResumePartition struct {
 
 func (x *ResumePartition) Reset() {
 	*x = ResumePartition{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2310,7 @@ func (x *ResumePartition) String() string {
 func (*ResumePartition) ProtoMessage() {}
 
 func (x *ResumePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2323,7 @@ func (x *ResumePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
 func (*ResumePartition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResumePartition) GetPartition() *Descriptor {
@@ -2304,7 +2405,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2417,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2430,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
@@ -2344,7 +2445,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2457,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2470,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -2404,7 +2505,7 @@ type ListIncomplete struct {
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2517,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2530,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -2477,7 +2578,7 @@ type IncompleteTransactions struct {
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2590,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2603,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -2557,7 +2658,7 @@ type IncompleteTransaction struct {
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2670,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2683,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -2663,21 +2764,29 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\aremoved\x18\x05 \x01(\bR\aremoved\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\x95\x01\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\xc8\x01\n" +
 	"\n" +
 	"Membership\x12+\n" +
 	"\amembers\x18\x01 \x03(\v2\x11.handoffdb.MemberR\amembers\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +
-	"\aupgrade\x18\x03 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"H\n" +
+	"\aupgrade\x18\x03 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\x121\n" +
+	"\x06policy\x18\xd6\x03 \x01(\v2\x18.handoffdb.ClusterPolicyR\x06policy\"{\n" +
+	"\rClusterPolicy\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12%\n" +
+	"\x0eleader_regions\x18\x03 \x03(\tR\rleaderRegions\"H\n" +
 	"\x0eClusterUpgrade\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1a\n" +
-	"\blineages\x18\x02 \x03(\tR\blineages\"\x7f\n" +
+	"\blineages\x18\x02 \x03(\tR\blineages\"\x99\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.handoffdb.MemberStateR\x05state\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x04 \x01(\bR\tisLeaving\"1\n" +
+	"is_leaving\x18\x04 \x01(\bR\tisLeaving\x12\x18\n" +
+	"\ais_lost\x18\xd6\x03 \x01(\bR\x06isLost\"1\n" +
 	"\vFormatRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\rR\x03max\"\x8e\x01\n" +
@@ -2772,7 +2881,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
 	"abortCount\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xc9\b\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xa2\t\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -2801,7 +2910,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\rrecovery_lock\x18Z \x01(\v2\x17.handoffdb.RecoveryLockR\frecoveryLock\x12*\n" +
 	"\x11next_partition_id\x18[ \x01(\x04R\x0fnextPartitionId\x12'\n" +
 	"\x0funreachable_ids\x18d \x03(\x04R\x0eunreachableIds\x12,\n" +
-	"\x12split_awaiting_ids\x18e \x03(\x04R\x10splitAwaitingIds\x1a;\n" +
+	"\x12split_awaiting_ids\x18e \x03(\x04R\x10splitAwaitingIds\x121\n" +
+	"\x06policy\x18\xd6\x03 \x01(\v2\x18.handoffdb.ClusterPolicyR\x06policy\x12$\n" +
+	"\rbuild_version\x18\xd7\x03 \x01(\tR\fbuildVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +
@@ -2884,7 +2995,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
@@ -2895,68 +3006,71 @@ var file_cluster_proto_goTypes = []any{
 	(*Route)(nil),                  // 6: handoffdb.Route
 	(*NodeInfo)(nil),               // 7: handoffdb.NodeInfo
 	(*Membership)(nil),             // 8: handoffdb.Membership
-	(*ClusterUpgrade)(nil),         // 9: handoffdb.ClusterUpgrade
-	(*Member)(nil),                 // 10: handoffdb.Member
-	(*FormatRange)(nil),            // 11: handoffdb.FormatRange
-	(*Routes)(nil),                 // 12: handoffdb.Routes
-	(*LeaderHint)(nil),             // 13: handoffdb.LeaderHint
-	(*LogPosition)(nil),            // 14: handoffdb.LogPosition
-	(*RecoveryReply)(nil),          // 15: handoffdb.RecoveryReply
-	(*ReplicaProgress)(nil),        // 16: handoffdb.ReplicaProgress
-	(*NodeProcess)(nil),            // 17: handoffdb.NodeProcess
-	(*ReplicaStatus)(nil),          // 18: handoffdb.ReplicaStatus
-	(*FollowerLag)(nil),            // 19: handoffdb.FollowerLag
-	(*Takeover)(nil),               // 20: handoffdb.Takeover
-	(*ActivitySample)(nil),         // 21: handoffdb.ActivitySample
-	(*NodeStatus)(nil),             // 22: handoffdb.NodeStatus
-	(*RecoveryLock)(nil),           // 23: handoffdb.RecoveryLock
-	(*LockRecovery)(nil),           // 24: handoffdb.LockRecovery
-	(*ResumePartition)(nil),        // 25: handoffdb.ResumePartition
-	(*AcceptLoss)(nil),             // 26: handoffdb.AcceptLoss
-	(*AbandonVoters)(nil),          // 27: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 28: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 29: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 30: handoffdb.IncompleteTransaction
-	nil,                            // 31: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 32: handoffdb.ListIncomplete.ClocksEntry
+	(*ClusterPolicy)(nil),          // 9: handoffdb.ClusterPolicy
+	(*ClusterUpgrade)(nil),         // 10: handoffdb.ClusterUpgrade
+	(*Member)(nil),                 // 11: handoffdb.Member
+	(*FormatRange)(nil),            // 12: handoffdb.FormatRange
+	(*Routes)(nil),                 // 13: handoffdb.Routes
+	(*LeaderHint)(nil),             // 14: handoffdb.LeaderHint
+	(*LogPosition)(nil),            // 15: handoffdb.LogPosition
+	(*RecoveryReply)(nil),          // 16: handoffdb.RecoveryReply
+	(*ReplicaProgress)(nil),        // 17: handoffdb.ReplicaProgress
+	(*NodeProcess)(nil),            // 18: handoffdb.NodeProcess
+	(*ReplicaStatus)(nil),          // 19: handoffdb.ReplicaStatus
+	(*FollowerLag)(nil),            // 20: handoffdb.FollowerLag
+	(*Takeover)(nil),               // 21: handoffdb.Takeover
+	(*ActivitySample)(nil),         // 22: handoffdb.ActivitySample
+	(*NodeStatus)(nil),             // 23: handoffdb.NodeStatus
+	(*RecoveryLock)(nil),           // 24: handoffdb.RecoveryLock
+	(*LockRecovery)(nil),           // 25: handoffdb.LockRecovery
+	(*ResumePartition)(nil),        // 26: handoffdb.ResumePartition
+	(*AcceptLoss)(nil),             // 27: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 28: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 29: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 30: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 31: handoffdb.IncompleteTransaction
+	nil,                            // 32: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 33: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	5,  // 0: handoffdb.Descriptor.resumed_history:type_name -> handoffdb.ResumedHistory
 	4,  // 1: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	10, // 2: handoffdb.Membership.members:type_name -> handoffdb.Member
-	9,  // 3: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
-	0,  // 4: handoffdb.Member.state:type_name -> handoffdb.MemberState
-	6,  // 5: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	7,  // 6: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	13, // 7: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
-	14, // 8: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	4,  // 9: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	4,  // 10: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	17, // 11: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	16, // 12: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
-	6,  // 13: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	1,  // 14: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	20, // 15: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	15, // 16: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
-	19, // 17: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
-	2,  // 18: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
-	7,  // 19: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	18, // 20: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	31, // 21: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	11, // 22: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	3,  // 23: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	21, // 24: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
-	23, // 25: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
-	4,  // 26: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	14, // 27: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	4,  // 28: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	32, // 29: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	30, // 30: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	11, // 2: handoffdb.Membership.members:type_name -> handoffdb.Member
+	10, // 3: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
+	9,  // 4: handoffdb.Membership.policy:type_name -> handoffdb.ClusterPolicy
+	0,  // 5: handoffdb.Member.state:type_name -> handoffdb.MemberState
+	6,  // 6: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	7,  // 7: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	14, // 8: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
+	15, // 9: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	4,  // 10: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	4,  // 11: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	18, // 12: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	17, // 13: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
+	6,  // 14: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 15: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	21, // 16: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	16, // 17: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
+	20, // 18: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
+	2,  // 19: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
+	7,  // 20: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	19, // 21: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	32, // 22: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	12, // 23: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	3,  // 24: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	22, // 25: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
+	24, // 26: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
+	9,  // 27: handoffdb.NodeStatus.policy:type_name -> handoffdb.ClusterPolicy
+	4,  // 28: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	15, // 29: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 30: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	33, // 31: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	31, // 32: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2964,16 +3078,16 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
-	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[24].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,8 +43,10 @@ type ClusterRecord struct {
 	HasAcceptedLoss bool `protobuf:"varint,7,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
 	// The version above 2 that is active or about to be, so that a build needs it to open the data.
 	RequiredFormatVersion uint32 `protobuf:"varint,8,opt,name=required_format_version,json=requiredFormatVersion,proto3" json:"required_format_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// An input of the founding plan. Absent if the cluster was founded before format version 4.
+	FoundingPolicy *ClusterPolicy `protobuf:"bytes,470,opt,name=founding_policy,json=foundingPolicy,proto3" json:"founding_policy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -131,6 +133,13 @@ func (x *ClusterRecord) GetRequiredFormatVersion() uint32 {
 		return x.RequiredFormatVersion
 	}
 	return 0
+}
+
+func (x *ClusterRecord) GetFoundingPolicy() *ClusterPolicy {
+	if x != nil {
+		return x.FoundingPolicy
+	}
+	return nil
 }
 
 // Answered with bootstrap_state, also by a node without data.
@@ -305,7 +314,7 @@ var File_identity_proto protoreflect.FileDescriptor
 
 const file_identity_proto_rawDesc = "" +
 	"\n" +
-	"\x0eidentity.proto\x12\thandoffdb\x1a\rcluster.proto\"\xe6\x02\n" +
+	"\x0eidentity.proto\x12\thandoffdb\x1a\rcluster.proto\"\xaa\x03\n" +
 	"\rClusterRecord\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12'\n" +
 	"\x0ffounding_digest\x18\x02 \x01(\tR\x0efoundingDigest\x12\x18\n" +
@@ -314,7 +323,8 @@ const file_identity_proto_rawDesc = "" +
 	"\x0ffounder_tickets\x18\x05 \x03(\x06R\x0efounderTickets\x126\n" +
 	"\x17founding_format_version\x18\x06 \x01(\rR\x15foundingFormatVersion\x12*\n" +
 	"\x11has_accepted_loss\x18\a \x01(\bR\x0fhasAcceptedLoss\x126\n" +
-	"\x17required_format_version\x18\b \x01(\rR\x15requiredFormatVersion\"[\n" +
+	"\x17required_format_version\x18\b \x01(\rR\x15requiredFormatVersion\x12B\n" +
+	"\x0ffounding_policy\x18\xd6\x03 \x01(\v2\x18.handoffdb.ClusterPolicyR\x0efoundingPolicy\"[\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\aprepare\x18\x01 \x01(\bR\aprepare\x124\n" +
 	"\bfounding\x18\x02 \x01(\v2\x18.handoffdb.ClusterRecordR\bfounding\"\xe2\x02\n" +
@@ -346,17 +356,19 @@ var file_identity_proto_goTypes = []any{
 	(*ClusterRecord)(nil),  // 0: handoffdb.ClusterRecord
 	(*Bootstrap)(nil),      // 1: handoffdb.Bootstrap
 	(*BootstrapState)(nil), // 2: handoffdb.BootstrapState
-	(*NodeInfo)(nil),       // 3: handoffdb.NodeInfo
+	(*ClusterPolicy)(nil),  // 3: handoffdb.ClusterPolicy
+	(*NodeInfo)(nil),       // 4: handoffdb.NodeInfo
 }
 var file_identity_proto_depIdxs = []int32{
-	0, // 0: handoffdb.Bootstrap.founding:type_name -> handoffdb.ClusterRecord
-	0, // 1: handoffdb.BootstrapState.record:type_name -> handoffdb.ClusterRecord
-	3, // 2: handoffdb.BootstrapState.founders:type_name -> handoffdb.NodeInfo
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: handoffdb.ClusterRecord.founding_policy:type_name -> handoffdb.ClusterPolicy
+	0, // 1: handoffdb.Bootstrap.founding:type_name -> handoffdb.ClusterRecord
+	0, // 2: handoffdb.BootstrapState.record:type_name -> handoffdb.ClusterRecord
+	4, // 3: handoffdb.BootstrapState.founders:type_name -> handoffdb.NodeInfo
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_identity_proto_init() }

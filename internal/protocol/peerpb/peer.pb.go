@@ -975,6 +975,7 @@ type DirectoryUpdate struct {
 	Partitions    []*api.Descriptor      `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Nodes         []*api.NodeInfo        `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Upgrade       *api.ClusterUpgrade    `protobuf:"bytes,48,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Policy        *api.ClusterPolicy     `protobuf:"bytes,470,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1048,13 @@ func (x *DirectoryUpdate) GetNodes() []*api.NodeInfo {
 func (x *DirectoryUpdate) GetUpgrade() *api.ClusterUpgrade {
 	if x != nil {
 		return x.Upgrade
+	}
+	return nil
+}
+
+func (x *DirectoryUpdate) GetPolicy() *api.ClusterPolicy {
+	if x != nil {
+		return x.Policy
 	}
 	return nil
 }
@@ -2028,7 +2036,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x0emin_round_trip\x18\x0e \x01(\x03R\fminRoundTrip\x12\x1a\n" +
 	"\bdegraded\x18\x10 \x01(\bR\bdegradedJ\x04\b\a\x10\b\")\n" +
 	"\rDirectoryPull\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x92\x02\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xc5\x02\n" +
 	"\x0fDirectoryUpdate\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12!\n" +
@@ -2037,7 +2045,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\n" +
 	"partitions\x12)\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x123\n" +
-	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\"\xe7\x01\n" +
+	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\x121\n" +
+	"\x06policy\x18\xd6\x03 \x01(\v2\x18.handoffdb.ClusterPolicyR\x06policy\"\xe7\x01\n" +
 	"\fPurgeSummary\x120\n" +
 	"\x14max_expiry_timestamp\x18\x01 \x01(\x03R\x12maxExpiryTimestamp\x12'\n" +
 	"\x0fresolved_before\x18\x02 \x01(\x03R\x0eresolvedBefore\x12\x1b\n" +
@@ -2156,9 +2165,10 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(api.DiskState)(0),          // 27: handoffdb.DiskState
 	(*api.NodeInfo)(nil),        // 28: handoffdb.NodeInfo
 	(*api.ClusterUpgrade)(nil),  // 29: handoffdb.ClusterUpgrade
-	(*api.LogPosition)(nil),     // 30: handoffdb.LogPosition
-	(*api.Row)(nil),             // 31: handoffdb.Row
-	(*api.Request)(nil),         // 32: handoffdb.Request
+	(*api.ClusterPolicy)(nil),   // 30: handoffdb.ClusterPolicy
+	(*api.LogPosition)(nil),     // 31: handoffdb.LogPosition
+	(*api.Row)(nil),             // 32: handoffdb.Row
+	(*api.Request)(nil),         // 33: handoffdb.Request
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
@@ -2194,20 +2204,21 @@ var file_peerpb_peer_proto_depIdxs = []int32{
 	21, // 30: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
 	28, // 31: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
 	29, // 32: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	30, // 33: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	26, // 34: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	23, // 35: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
-	21, // 36: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	31, // 37: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	32, // 38: handoffdb.Call.request:type_name -> handoffdb.Request
-	21, // 39: handoffdb.UnsafeRecoveryQuery.partition:type_name -> handoffdb.Descriptor
-	20, // 40: handoffdb.UnsafeRecoveryReply.log:type_name -> handoffdb.RecoveryReply
-	21, // 41: handoffdb.RangeReply.partition:type_name -> handoffdb.Descriptor
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	30, // 33: handoffdb.DirectoryUpdate.policy:type_name -> handoffdb.ClusterPolicy
+	31, // 34: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	26, // 35: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	23, // 36: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
+	21, // 37: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	32, // 38: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	33, // 39: handoffdb.Call.request:type_name -> handoffdb.Request
+	21, // 40: handoffdb.UnsafeRecoveryQuery.partition:type_name -> handoffdb.Descriptor
+	20, // 41: handoffdb.UnsafeRecoveryReply.log:type_name -> handoffdb.RecoveryReply
+	21, // 42: handoffdb.RangeReply.partition:type_name -> handoffdb.Descriptor
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
