@@ -46,8 +46,8 @@ const (
 	// MetadataPartitionID is the partition that stores membership and allocates
 	// partition IDs. Its keys are separate from the user's key space.
 	MetadataPartitionID = 1 << 32
-	// ReplicaCount is the number of replicas of a partition, in a cluster that was
-	// founded with at least that many nodes.
+	// ReplicaCount is the default number of replicas of a partition, in a cluster with at
+	// least that many nodes. See ClusterPolicy.
 	ReplicaCount = 3
 )
 

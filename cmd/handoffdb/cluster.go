@@ -18,9 +18,9 @@ import (
 const stopPollInterval = 200 * time.Millisecond
 
 func init() {
-	command := &cobra.Command{Use: "cluster", Short: "Found a cluster, or start, extend and stop one on this machine"}
+	command := &cobra.Command{Use: "cluster", Short: "Found or configure a cluster, or start, extend and stop one on this machine"}
 	addOutputFlag(command)
-	command.AddCommand(newClusterInitCommand(), newClusterStartCommand(), newClusterStopCommand(), newAddNodeCommand())
+	command.AddCommand(newClusterInitCommand(), newClusterSetCommand(), newClusterStartCommand(), newClusterStopCommand(), newAddNodeCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -53,9 +53,10 @@ Without --detach, the command stays in the foreground and the nodes end with it.
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`directory` of the cluster")
 	flags.IntVar(&options.NodeCount, "nodes", localcluster.DefaultNodeCount, "node count of a new cluster")
-	flags.StringSliceVar(&options.Zones, "zones", nil, "comma-separated `zones`, assigned in turn to the nodes of a new cluster")
+	flags.StringSliceVar(&options.Zones, "zones", nil, "comma-separated `zones`, as REGION/ZONE, assigned in turn to the nodes of a new cluster")
 	flags.BoolVar(&options.TLS, "tls", false, "create certificates in DIRECTORY/certs and require mutual TLS")
 	flags.BoolVar(&options.Detach, "detach", false, "return once the cluster is ready, and leave it running")
+	options.Policy = addPolicyFlags(command)
 	splits.register(command)
 	requireFlags(command, "dir")
 	return command
@@ -77,7 +78,7 @@ func printLocalNodes(output io.Writer, cluster *localcluster.Cluster, nodes ...l
 
 func startCluster(command *cobra.Command, options localcluster.Options) error {
 	if _, err := localcluster.Load(options.Directory); err == nil && options.Directory != "" {
-		command.PrintErrf("Reopening the cluster in %s with its existing nodes, partitions and server flags.\n", options.Directory)
+		command.PrintErrf("Reopening the cluster in %s with its existing nodes, partitions, policy and server flags.\n", options.Directory)
 	}
 	cluster, err := localcluster.Start(command.Context(), options)
 	if err != nil {

@@ -56,6 +56,7 @@ reports that it is already initialized.`,
 		},
 	}
 	addClientFlags(command)
+	options.Policy = addPolicyFlags(command)
 	flags := command.Flags()
 	flags.DurationVar(&options.ResponseTimeout, "timeout", defaultFounderTimeout, "how long to wait for a founder that does not answer")
 	flags.BoolVar(&options.IgnoreExistingCluster, "ignore-existing-cluster", false, "go on although a member of an existing cluster with the same name dials a founder")

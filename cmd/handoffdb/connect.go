@@ -24,6 +24,11 @@ var requestTimeout time.Duration
 
 // addRequestCommand adds command to the root, with the client flags and --timeout.
 func addRequestCommand(command *cobra.Command) {
+	addRequestFlags(command)
+	rootCommand.AddCommand(command)
+}
+
+func addRequestFlags(command *cobra.Command) {
 	addClientFlags(command)
 	command.PersistentFlags().DurationVar(&requestTimeout, "timeout", defaultRequestTimeout, "how long to wait for the cluster; 0 is unlimited")
 	command.PersistentPreRunE = func(*cobra.Command, []string) error {
@@ -32,7 +37,6 @@ func addRequestCommand(command *cobra.Command) {
 		}
 		return nil
 	}
-	rootCommand.AddCommand(command)
 }
 
 // limitToRequestTimeout applies --timeout to ctx.

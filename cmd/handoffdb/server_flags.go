@@ -48,7 +48,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the log and the rows")
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7400", "`address` for clients and peers")
 	flags.StringVar(&f.advertiseAddress, "advertise", "", "`address` at which others reach this node (default: its entry in --initial-nodes, or --listen)")
-	flags.StringVar(&f.zone, "zone", "", "failure domain of this node (default: its entry in --initial-nodes)")
+	flags.StringVar(&f.zone, "zone", "", "failure domain of this node, as REGION/ZONE or ZONE (default: its entry in --initial-nodes)")
 	flags.StringSliceVar(&f.initialNodes, "initial-nodes", nil, "founding nodes, as comma-separated `ID=HOST:PORT[@ZONE]` (default: only this node)")
 	flags.StringVar(&f.initialNodesPath, "initial-nodes-file", "", "`file` with one entry of --initial-nodes per line")
 	flags.StringSliceVar(&config.Node.JoinAddresses, "join", nil, "comma-separated `addresses` of nodes of a running cluster, which this node joins if it has no data, and consults if it is a sole founder")

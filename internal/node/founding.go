@@ -10,12 +10,13 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/topology"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // copysetsPerNode is the number of distinct replica sets that a founding node is
 // in. Its 10 peers each take a tenth of its leaders in a failover, and each costs
-// 10 pings a second. See journal/placement.md.
+// 10 pings a second. Five replicas double the peers. See journal/placement.md.
 const copysetsPerNode = 5
 
 // ComputeFoundingDigest hashes what PlanFounding's partitions depend on. It omits
@@ -33,19 +34,23 @@ func ComputeFoundingDigest(nodes []*api.NodeInfo, splitKeys [][]byte) string {
 
 // PlanFounding returns the founding directory. Each founder computes it once, when the
 // cluster is initialized. Their builds may differ, so the result for given arguments must
-// be the same in all builds.
-func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte) (*peerpb.DirectoryUpdate, error) {
+// be the same in all builds. policy is nil if a founder lacks format.ClusterPolicy.
+func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte, policy *api.ClusterPolicy) (*peerpb.DirectoryUpdate, error) {
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("a cluster with %d split keys has no founding nodes", len(splitKeys))
 	}
-	plan := newFoundingPlan(slices.SortedFunc(slices.Values(nodes), api.CompareNodes))
-	copysetCount := (copysetsPerNode*len(nodes) + api.ReplicaCount - 1) / api.ReplicaCount
+	plan := newFoundingPlan(slices.SortedFunc(slices.Values(nodes), api.CompareNodes), policy)
+	voterCount, metadataVoterCount := policy.GetVoterCount(), api.ReplicaCount
+	if policy != nil {
+		metadataVoterCount = api.GetMetadataVoterCount(len(nodes))
+	}
+	copysetCount := (copysetsPerNode*len(nodes) + voterCount - 1) / voterCount
 	copysets := make([][]*founder, min(copysetCount, len(splitKeys)+1))
 	for index := range copysets {
-		copysets[index] = plan.addCopyset()
+		copysets[index] = plan.addCopyset(voterCount)
 	}
 	partitionCounts := make([]int, len(copysets))
-	founding := &peerpb.DirectoryUpdate{}
+	founding := &peerpb.DirectoryUpdate{Policy: policy}
 	for _, f := range plan.founders {
 		founding.Nodes = append(founding.Nodes, f.NodeInfo)
 	}
@@ -57,7 +62,7 @@ func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte) (*peerpb.DirectoryU
 		}
 		founding.Partitions = append(founding.Partitions, newDescriptor(id, start, end, assignPartition(id, copysets, partitionCounts)))
 	}
-	founding.Partitions = append(founding.Partitions, newDescriptor(api.MetadataPartitionID, nil, nil, plan.addCopyset()))
+	founding.Partitions = append(founding.Partitions, newDescriptor(api.MetadataPartitionID, nil, nil, plan.addCopyset(metadataVoterCount)))
 	return founding, nil
 }
 
@@ -72,6 +77,8 @@ func newDescriptor(id uint64, start, end []byte, copyset []*founder) *api.Descri
 // founder is a founding node and what the plan has given it so far.
 type founder struct {
 	*api.NodeInfo
+	location   topology.Location
+	leaderRank int
 	// peers holds the other members of each of its copysets.
 	peers                                   []*founder
 	copysetCount, replicaCount, leaderCount int
@@ -83,18 +90,25 @@ type foundingPlan struct {
 	random *rand.PCG
 }
 
-func newFoundingPlan(nodes []*api.NodeInfo) *foundingPlan {
-	plan := &foundingPlan{random: rand.NewPCG(1, 1)}
-	for _, node := range nodes {
-		plan.founders = append(plan.founders, &founder{NodeInfo: node})
+func newFoundingPlan(nodes []*api.NodeInfo, policy *api.ClusterPolicy) *foundingPlan {
+	zones := make([]string, len(nodes))
+	for index, node := range nodes {
+		if zones[index] = node.Zone; policy == nil {
+			// A build without policies knows no regions, so each zone becomes one.
+			zones[index] = hex.EncodeToString([]byte(node.Zone))
+		}
+	}
+	plan, layout := &foundingPlan{random: rand.NewPCG(1, 1)}, topology.New(zones)
+	for index, node := range nodes {
+		plan.founders = append(plan.founders, &founder{NodeInfo: node, location: layout.Locate(zones[index]), leaderRank: policy.RankZone(node.Zone)})
 	}
 	return plan
 }
 
 // addCopyset returns a new replica set in ID order.
-func (p *foundingPlan) addCopyset() (copyset []*founder) {
-	for range min(api.ReplicaCount, len(p.founders)) {
-		copyset = append(copyset, p.selectMember(copyset))
+func (p *foundingPlan) addCopyset(voterCount int) (copyset []*founder) {
+	for range min(voterCount, len(p.founders)) {
+		copyset = append(copyset, p.selectMember(copyset, voterCount))
 	}
 	for _, member := range copyset {
 		member.copysetCount++
@@ -104,9 +118,9 @@ func (p *foundingPlan) addCopyset() (copyset []*founder) {
 	return copyset
 }
 
-// selectMember prefers, in this order, a node in another zone than the members
+// selectMember prefers, in this order, a node in other failure domains than the members
 // of copyset, one in few copysets, and one that is not their peer yet.
-func (p *foundingPlan) selectMember(copyset []*founder) (selected *founder) {
+func (p *foundingPlan) selectMember(copyset []*founder, voterCount int) (selected *founder) {
 	lowestCost := [4]uint64{math.MaxUint64}
 	for _, candidate := range p.founders {
 		cost := [4]uint64{0, uint64(candidate.copysetCount), 0, 0}
@@ -114,14 +128,14 @@ func (p *foundingPlan) selectMember(copyset []*founder) (selected *founder) {
 		if candidate.copysetCount > 0 {
 			cost[3] = p.random.Uint64()
 		}
+		var overlap topology.Overlap
 		for _, member := range copyset {
-			if api.IsSameZone(member.Zone, candidate.Zone) {
-				cost[0]++
-			}
+			overlap.AddReplica(candidate.location, member.location)
 			if slices.Contains(member.peers, candidate) {
 				cost[2]++
 			}
 		}
+		cost[0] = uint64(overlap.GetCost(voterCount))
 		if slices.Compare(cost[:], lowestCost[:]) < 0 && !slices.Contains(copyset, candidate) {
 			selected, lowestCost = candidate, cost
 		}
@@ -130,12 +144,11 @@ func (p *foundingPlan) selectMember(copyset []*founder) (selected *founder) {
 }
 
 // assignPartition returns the copyset that keeps the nodes' replica and leader
-// counts, and the copysets' partitionCounts, most even. The first voter to campaign
-// is the one at index partitionID modulo the number of voters.
+// counts, and the copysets' partitionCounts, most even.
 func assignPartition(partitionID uint64, copysets [][]*founder, partitionCounts []int) []*founder {
-	leaderIndex, lowestCost, selected := partitionID%uint64(len(copysets[0])), math.MaxInt, 0
+	lowestCost, selected := math.MaxInt, 0
 	for index, copyset := range copysets {
-		cost := partitionCounts[index] + api.ReplicaCount*copyset[leaderIndex].leaderCount
+		cost := partitionCounts[index] + len(copyset)*predictLeader(partitionID, copyset).leaderCount
 		for _, member := range copyset {
 			cost += member.replicaCount
 		}
@@ -144,9 +157,24 @@ func assignPartition(partitionID uint64, copysets [][]*founder, partitionCounts 
 		}
 	}
 	partitionCounts[selected]++
-	copysets[selected][leaderIndex].leaderCount++
+	predictLeader(partitionID, copysets[selected]).leaderCount++
 	for _, member := range copysets[selected] {
 		member.replicaCount++
 	}
 	return copysets[selected]
+}
+
+// predictLeader returns the first voter to campaign: of those with the lowest leaderRank, the
+// one at index partitionID modulo their number.
+func predictLeader(partitionID uint64, copyset []*founder) *founder {
+	preferred := make([]*founder, 0, api.MaxVoterCount)
+	for _, member := range copyset {
+		if len(preferred) > 0 && member.leaderRank < preferred[0].leaderRank {
+			preferred = preferred[:0]
+		}
+		if len(preferred) == 0 || member.leaderRank == preferred[0].leaderRank {
+			preferred = append(preferred, member)
+		}
+	}
+	return preferred[partitionID%uint64(len(preferred))]
 }

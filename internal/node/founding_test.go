@@ -24,7 +24,7 @@ func planTestFounding(t *testing.T, nodeCount, zoneCount, partitionCount int) *p
 	for index := range partitionCount - 1 {
 		splitKeys = append(splitKeys, fmt.Appendf(nil, "%08d", index))
 	}
-	founding, err := PlanFounding(nodes, splitKeys)
+	founding, err := PlanFounding(nodes, splitKeys, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,11 +97,11 @@ func TestPlanFoundingIsEqualInAllBuilds(t *testing.T) {
 func TestPlanFoundingRejectsBadInput(t *testing.T) {
 	nodes := []*api.NodeInfo{{Id: 1}}
 	for _, splitKeys := range [][][]byte{{nil}, {[]byte("b"), []byte("a")}, {[]byte("a"), []byte("a")}} {
-		if _, err := PlanFounding(nodes, splitKeys); err == nil {
+		if _, err := PlanFounding(nodes, splitKeys, nil); err == nil {
 			t.Errorf("split keys %q were accepted, expected an error", splitKeys)
 		}
 	}
-	if _, err := PlanFounding(nil, nil); err == nil {
+	if _, err := PlanFounding(nil, nil, nil); err == nil {
 		t.Error("a cluster without nodes was accepted, expected an error")
 	}
 }

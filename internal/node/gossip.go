@@ -81,7 +81,7 @@ func (n *Node) loadDirectory() {
 func (n *Node) tickGossip() {
 	// Without the addresses of joined nodes, a restart would have to wait for their
 	// introductions. Descriptors are not worth a flush.
-	if update := n.saveDirectory(); len(update.GetNodes()) > 0 {
+	if update := n.saveDirectory(); len(update.GetNodes()) > 0 || update.GetPolicy() != nil {
 		n.Runtime.Go(n.Engine.Flush)
 	}
 	n.tickIntroductions()
@@ -100,6 +100,7 @@ func (n *Node) saveDirectory() *peerpb.DirectoryUpdate {
 
 // mergeDirectory returns the descriptors that were new.
 func (n *Node) mergeDirectory(update *peerpb.DirectoryUpdate) (added []*api.Descriptor) {
+	n.directory.AddPolicy(update.Policy)
 	for _, node := range update.Nodes {
 		if n.directory.AddNode(node) {
 			n.setAddress(node)

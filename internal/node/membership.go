@@ -130,6 +130,11 @@ func (n *Node) handleAnnounce(announce *api.Announce, respond func(*api.Response
 		respond(newRefusal("node %d needs the cluster identity before format version %d", n.id, announce.FormatVersion))
 		return
 	}
+	if announce.Policy != nil && !n.directory.IsActive(format.ClusterPolicy) {
+		respond(newRefusal("node %d needs format version %d for a policy", n.id, format.ClusterPolicy))
+		return
+	}
+	n.directory.AddPolicy(announce.Policy)
 	for _, id := range announce.RemovedNodeIds {
 		n.directory.AddNode(api.NewRemovedNode(id, n.directory.GetFormatVersion()))
 	}

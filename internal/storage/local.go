@@ -14,6 +14,7 @@ const formatVersion = 1
 var (
 	formatKey   = []byte{prefixLocal, 'f'}
 	drainingKey = []byte{prefixLocal, 'd'}
+	policyKey   = []byte{prefixLocal, 'p', 'o'}
 )
 
 // IsInitialized reports whether Initialize has run on source. It returns an
@@ -50,6 +51,9 @@ func SaveDirectory(target engine.Engine, update *peerpb.DirectoryUpdate) {
 	for _, node := range update.Nodes {
 		batch.Set(makeIDKey(prefixNode, node.Id), api.MustMarshal(node))
 	}
+	if update.Policy != nil {
+		batch.Set(policyKey, api.MustMarshal(update.Policy))
+	}
 	batch.Commit()
 }
 
@@ -65,6 +69,9 @@ func LoadDirectory(source engine.Reader) *peerpb.DirectoryUpdate {
 	visitValues(source, []byte{prefixNode}, func(value []byte) {
 		update.Nodes = append(update.Nodes, api.MustUnmarshal(value, &api.NodeInfo{}))
 	})
+	if value, found := source.Get(policyKey); found {
+		update.Policy = api.MustUnmarshal(value, &api.ClusterPolicy{})
+	}
 	return update
 }
 

@@ -35,6 +35,8 @@ type InitOptions struct {
 	ResponseTimeout time.Duration
 	// IgnoreExistingCluster proceeds although a member of a cluster with the same name dials a founder.
 	IgnoreExistingCluster bool
+	// Policy may be nil for the default. Its generation is ignored.
+	Policy *api.ClusterPolicy
 }
 
 // Founding describes a new cluster.
@@ -56,11 +58,20 @@ func Initialize(ctx context.Context, options InitOptions) (*Founding, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := options.Policy.CheckNodes(founders); err != nil {
+		return nil, err
+	}
 	states, err := options.collectTickets(ctx, addresses, founders)
 	if err != nil {
 		return nil, err
 	}
 	record := newRecord(states, api.NewRandomID(platform.FromContext(ctx).GetRandom))
+	if format.IsActive(format.ClusterPolicy, record.FoundingFormatVersion) {
+		record.FoundingPolicy = &api.ClusterPolicy{Generation: 1, ReplicaCount: options.Policy.GetReplicaCount(), LeaderRegions: options.Policy.GetLeaderRegions()}
+	} else if options.Policy.GetVoterCount() != api.ReplicaCount || len(options.Policy.GetLeaderRegions()) > 0 {
+		return nil, fmt.Errorf("a policy of %s needs format version %d, but a founder supports only version %d",
+			options.Policy.Describe(), format.ClusterPolicy, record.FoundingFormatVersion)
+	}
 	if err := options.sendRecord(ctx, addresses[:1], record); errors.Is(err, ErrInitialized) {
 		return nil, err
 	} else if err != nil {

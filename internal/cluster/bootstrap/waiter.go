@@ -104,7 +104,7 @@ func (w *Waiter) getFoundingDigest() string {
 
 // checkFoundingPlan reports bad split keys at the start, not in the middle of a founding.
 func (w *Waiter) checkFoundingPlan() error {
-	_, err := node.PlanFounding([]*api.NodeInfo{w.config.Node.Node}, w.config.Node.SplitKeys)
+	_, err := node.PlanFounding([]*api.NodeInfo{w.config.Node.Node}, w.config.Node.SplitKeys, nil)
 	return err
 }
 
@@ -200,7 +200,10 @@ func (w *Waiter) createFoundingReplicas(record *api.ClusterRecord) error {
 	if err := config.GetFormats().CheckVersion(config.Node.Id, record.FoundingFormatVersion); err != nil {
 		return err
 	}
-	founding, err := node.PlanFounding(config.InitialNodes, config.SplitKeys)
+	if err := record.FoundingPolicy.CheckNodes(config.InitialNodes); err != nil {
+		return err
+	}
+	founding, err := node.PlanFounding(config.InitialNodes, config.SplitKeys, record.FoundingPolicy)
 	if err != nil {
 		return err
 	}

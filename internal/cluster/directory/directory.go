@@ -1,5 +1,5 @@
-// Package directory is a node's cache of all partition descriptors and node
-// addresses. Entries merge by generation, so nodes can exchange them in any
+// Package directory is a node's cache of all partition descriptors and node addresses, and of
+// the cluster's policy. Entries merge by generation, so nodes can exchange them in any
 // order. A Directory is safe for concurrent use, and its results are immutable.
 //
 // A descriptor is part of its partition's replicated state, and copies spread by gossip: a
@@ -10,9 +10,11 @@ package directory
 import (
 	"bytes"
 	"cmp"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/btree"
 
@@ -24,12 +26,13 @@ import (
 // maxRouteBytes leaves room in a response for one more route, and for the nodes.
 const maxRouteBytes = api.MaxResponseBytes - 1<<20
 
-// entry holds either a route without a leader, or a node. It is immutable.
+// entry holds a route without a leader, a node or the policy. It is immutable.
 type entry struct {
 	// version is the directory's version after the entry was added.
 	version uint64
 	route   *api.Route
 	node    *api.NodeInfo
+	policy  *api.ClusterPolicy
 }
 
 // partitionItem holds its key, so that a lookup allocates no entry.
@@ -49,6 +52,8 @@ type Directory struct {
 	nodes map[uint64]*entry
 	// nodeEntries holds the nodes in ID order. It is nil after a change.
 	nodeEntries []*api.NodeInfo
+	// policy is nil for the default. It is written under mutex.
+	policy atomic.Pointer[entry]
 	// formatVersion is the highest that any node entry has had.
 	formatVersion uint32
 	version       uint64
@@ -73,17 +78,21 @@ func New() *Directory {
 func (d *Directory) Clone() *Directory {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return &Directory{
+	clone := &Directory{
 		partitions: d.partitions.Clone(), byStart: d.byStart.Clone(), byVersion: d.byVersion.Clone(),
 		hints: maps.Clone(d.hints), nodes: maps.Clone(d.nodes), nodeEntries: d.nodeEntries,
 		formatVersion: d.formatVersion, version: d.version, digest: d.digest,
 	}
+	clone.policy.Store(d.policy.Load())
+	return clone
 }
 
 func (e *entry) getHash() uint64 {
 	id, generation := ^e.node.GetId(), e.node.GetGeneration()
 	if e.route != nil {
 		id, generation = e.route.Partition.Id, e.route.Partition.Generation
+	} else if e.policy != nil {
+		generation = uint64(crc32.ChecksumIEEE(api.MustMarshal(e.policy)))
 	}
 	hash := id*0x9e3779b97f4a7c15 + generation
 	for range 2 {
@@ -185,6 +194,27 @@ func (d *Directory) AddNode(node *api.NodeInfo) (isNew bool) {
 	d.nodes[node.Id], d.nodeEntries = added, nil
 	d.formatVersion = max(d.formatVersion, node.FormatVersion)
 	return true
+}
+
+// AddPolicy stores a committed policy, which may be nil, and reports whether it is new.
+func (d *Directory) AddPolicy(policy *api.ClusterPolicy) (isNew bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if api.ComparePolicies(policy, d.GetPolicy()) <= 0 {
+		return false
+	}
+	added := &entry{policy: policy}
+	d.replace(d.policy.Load(), added)
+	d.policy.Store(added)
+	return true
+}
+
+// GetPolicy returns the newest known policy, or nil for the default. It takes no lock.
+func (d *Directory) GetPolicy() *api.ClusterPolicy {
+	if known := d.policy.Load(); known != nil {
+		return known.policy
+	}
+	return nil
 }
 
 // SetLeader records a leader hint. Hints are local and do not change the version.
@@ -317,10 +347,13 @@ func (d *Directory) ListChanges(version uint64, limit int) *peerpb.DirectoryUpda
 	defer d.mutex.RUnlock()
 	update := &peerpb.DirectoryUpdate{FirstVersion: version, LastVersion: version}
 	d.byVersion.AscendGreaterOrEqual(&entry{version: version + 1}, func(e *entry) bool {
-		if update.LastVersion = e.version; e.route != nil {
+		switch update.LastVersion = e.version; {
+		case e.route != nil:
 			update.Partitions = append(update.Partitions, e.route.Partition)
-		} else {
+		case e.node != nil:
 			update.Nodes = append(update.Nodes, e.node)
+		default:
+			update.Policy = e.policy
 		}
 		return len(update.Partitions)+len(update.Nodes) < limit
 	})

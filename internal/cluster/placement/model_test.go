@@ -44,7 +44,7 @@ func newModel(t testingT, nodeCount, zoneCount, partitionCount int) *model {
 	for index := range partitionCount - 1 {
 		splitKeys = append(splitKeys, fmt.Appendf(nil, "%08d", index))
 	}
-	founding, err := clusternode.PlanFounding(founders, splitKeys)
+	founding, err := clusternode.PlanFounding(founders, splitKeys, nil)
 	if err != nil {
 		t.Fatalf("plan the founding: %v", err)
 	}

@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/bootstrap"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 // foundCluster initializes the nodes of a directory that was just created. Their name is
 // random, so no existing cluster can dial them.
-func (c *Cluster) foundCluster(ctx context.Context) error {
+func (c *Cluster) foundCluster(ctx context.Context, policy *api.ClusterPolicy) error {
 	_, err := bootstrap.Initialize(ctx, bootstrap.InitOptions{
-		Endpoints: c.GetEndpoints()[:1], Call: bootstrap.NewCall(c.adminTLS, c.ID), ResponseTimeout: startTimeout, IgnoreExistingCluster: true,
+		Endpoints: c.GetEndpoints()[:1], Call: bootstrap.NewCall(c.adminTLS, c.ID), ResponseTimeout: startTimeout, IgnoreExistingCluster: true, Policy: policy,
 	})
 	if err == nil {
 		return nil

@@ -39,6 +39,8 @@ type Options struct {
 	PartitionCount int
 	// Zones, if not empty, are assigned to the nodes in turn.
 	Zones []string
+	// Policy may be nil for the default.
+	Policy *api.ClusterPolicy
 	// ServerArguments are appended to the argv of every node.
 	ServerArguments []string
 	// GetNodeArguments, if set, returns further arguments for one node. All nodes
@@ -159,7 +161,7 @@ func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	err := c.defineFounders(options)
 	if err == nil {
-		err = c.startNodes(ctx, c.foundCluster)
+		err = c.startNodes(ctx, func(ctx context.Context) error { return c.foundCluster(ctx, options.Policy) })
 	}
 	if err != nil {
 		c.releasePorts()

@@ -151,5 +151,6 @@ func (h *Host) newBootstrapCall() bootstrap.Call {
 func (h *Host) InitializeCluster(ignoresExistingCluster bool) (*bootstrap.Founding, error) {
 	return bootstrap.Initialize(h.Ctx, bootstrap.InitOptions{
 		Endpoints: []string{FormatAddress(1)}, Call: h.newBootstrapCall(), ResponseTimeout: LivenessTimeout, IgnoreExistingCluster: ignoresExistingCluster,
+		Policy: h.foundingPolicy,
 	})
 }

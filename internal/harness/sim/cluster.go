@@ -51,6 +51,8 @@ type ClusterConfig struct {
 	FormatVersion uint32
 	// Zones holds the zones that nodes have, by node ID.
 	Zones map[uint64]string
+	// Policy is that of the founding, or nil for the default.
+	Policy *api.ClusterPolicy
 }
 
 // Cluster holds the nodes and clients of one run.
@@ -62,7 +64,8 @@ type Cluster struct {
 	hosts             []*Host
 	ClientNetworks    []*ClientNetwork
 	// ReplicaCount is the number of voters of a healthy partition.
-	ReplicaCount int
+	ReplicaCount   int
+	foundingPolicy *api.ClusterPolicy
 	// hasClones makes the processes order each other by a processepoch.Table, not by their true starts.
 	hasClones bool
 	// Control runs the scenario. Random faults spare its links.
@@ -143,10 +146,11 @@ func (c *Cluster) StartNodes(config ClusterConfig) {
 
 // StartEmptyFounders boots nodes that wait for their founding.
 func (c *Cluster) StartEmptyFounders(config ClusterConfig) {
+	c.foundingPolicy = config.Policy
 	c.writeTrace("configuration %+v", config)
 	c.hasClones = config.HasClones
 	c.Network.bulkBytesPerSecond = config.BulkLinkBytesPerSecond
-	c.Network.Latency, c.ReplicaCount = config.NetworkLatency, min(config.NodeCount, api.ReplicaCount)
+	c.Network.Latency, c.ReplicaCount = config.NetworkLatency, min(config.NodeCount, c.foundingPolicy.GetVoterCount())
 	var nodes []*api.NodeInfo
 	for id := range uint64(config.NodeCount) {
 		nodes = append(nodes, &api.NodeInfo{Id: id + 1, Address: FormatAddress(id + 1), Zone: config.Zones[id+1]})

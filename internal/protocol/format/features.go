@@ -5,6 +5,9 @@ package format
 // ClusterIdentity is absent only while a cluster with data of version 1 awaits its activation.
 const ClusterIdentity Feature = 2
 
+// ClusterPolicy stores and gossips an api.ClusterPolicy.
+const ClusterPolicy Feature = 4
+
 // LossCounts puts the loss counts of the participants in prepare records and status queries.
 const LossCounts Feature = 4
 

@@ -76,7 +76,7 @@ func (r *mistakeRun) recoverNewChildren(lost []*api.Descriptor) {
 func (r *mistakeRun) runWithForeignNodes() {
 	r.scheduleMistake(func() {
 		for _, m := range r.drawMachines()[:r.DrawInt(1, len(r.Machines))] {
-			founding, err := node.PlanFounding(m.Config.InitialNodes, m.Config.SplitKeys)
+			founding, err := node.PlanFounding(m.Config.InitialNodes, m.Config.SplitKeys, nil)
 			r.RequireSuccess("plan the founding", err)
 			foreign := sim.NewDiskImage()
 			storage.SaveClusterRecord(foreign.Engine, &api.ClusterRecord{Identity: api.NewRandomID(r.Random.Uint64)})
