@@ -19,10 +19,6 @@ func NewRemovedNode(nodeID uint64, formatVersion uint32) *NodeInfo {
 	return &NodeInfo{Id: nodeID, Generation: math.MaxUint64, Removed: true, FormatVersion: formatVersion}
 }
 
-// IsSameZone reports whether two nodes can fail together. A node without a zone
-// is a failure domain of its own.
-func IsSameZone(a, b string) bool { return a != "" && a == b }
-
 // CheckVersion returns an error unless nodeID, which supports r, can be a member
 // of a cluster whose active format version is version.
 func (r *FormatRange) CheckVersion(nodeID uint64, version uint32) error {

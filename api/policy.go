@@ -26,15 +26,6 @@ func GetRegion(zone string) string {
 // GetVoterCount returns the number of voters of a user partition.
 func (p *ClusterPolicy) GetVoterCount() int { return cmp.Or(int(p.GetReplicaCount()), ReplicaCount) }
 
-// GetMetadataVoterCount returns the number of voters of the metadata partition on nodeCount
-// nodes, once format.ClusterPolicy is active.
-func GetMetadataVoterCount(nodeCount int) int {
-	if AreFiveVotersEnabled && nodeCount >= MaxVoterCount {
-		return MaxVoterCount
-	}
-	return ReplicaCount
-}
-
 // RankZone returns the index of zone's region in LeaderRegions, or their length if it is not
 // listed. A leader belongs on a voter with the lowest rank.
 func (p *ClusterPolicy) RankZone(zone string) (rank int) {

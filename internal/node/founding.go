@@ -42,7 +42,7 @@ func PlanFounding(nodes []*api.NodeInfo, splitKeys [][]byte, policy *api.Cluster
 	plan := newFoundingPlan(slices.SortedFunc(slices.Values(nodes), api.CompareNodes), policy)
 	voterCount, metadataVoterCount := policy.GetVoterCount(), api.ReplicaCount
 	if policy != nil {
-		metadataVoterCount = api.GetMetadataVoterCount(len(nodes))
+		metadataVoterCount = plan.topology.GetMetadataVoterCount(plan.zones)
 	}
 	copysetCount := (copysetsPerNode*len(nodes) + voterCount - 1) / voterCount
 	copysets := make([][]*founder, min(copysetCount, len(splitKeys)+1))
@@ -86,6 +86,8 @@ type founder struct {
 
 type foundingPlan struct {
 	founders []*founder
+	zones    []string
+	topology topology.Topology
 	// random breaks ties. Its seed and algorithm are fixed.
 	random *rand.PCG
 }
@@ -98,9 +100,9 @@ func newFoundingPlan(nodes []*api.NodeInfo, policy *api.ClusterPolicy) *founding
 			zones[index] = hex.EncodeToString([]byte(node.Zone))
 		}
 	}
-	plan, layout := &foundingPlan{random: rand.NewPCG(1, 1)}, topology.New(zones)
+	plan := &foundingPlan{zones: zones, topology: topology.New(zones, policy), random: rand.NewPCG(1, 1)}
 	for index, node := range nodes {
-		plan.founders = append(plan.founders, &founder{NodeInfo: node, location: layout.Locate(zones[index]), leaderRank: policy.RankZone(node.Zone)})
+		plan.founders = append(plan.founders, &founder{NodeInfo: node, location: plan.topology.LocateZone(zones[index]), leaderRank: policy.RankZone(node.Zone)})
 	}
 	return plan
 }
@@ -121,21 +123,22 @@ func (p *foundingPlan) addCopyset(voterCount int) (copyset []*founder) {
 // selectMember prefers, in this order, a node in other failure domains than the members
 // of copyset, one in few copysets, and one that is not their peer yet.
 func (p *foundingPlan) selectMember(copyset []*founder, voterCount int) (selected *founder) {
+	var locations []topology.Location
+	for _, member := range copyset {
+		locations = append(locations, member.location)
+	}
 	lowestCost := [4]uint64{math.MaxUint64}
 	for _, candidate := range p.founders {
-		cost := [4]uint64{0, uint64(candidate.copysetCount), 0, 0}
+		cost := [4]uint64{uint64(p.topology.GetReplicaCost(candidate.location, locations, voterCount)), uint64(candidate.copysetCount), 0, 0}
 		// The first copysets follow the ID order. The later, random ones interlink them.
 		if candidate.copysetCount > 0 {
 			cost[3] = p.random.Uint64()
 		}
-		var overlap topology.Overlap
 		for _, member := range copyset {
-			overlap.AddReplica(candidate.location, member.location)
 			if slices.Contains(member.peers, candidate) {
 				cost[2]++
 			}
 		}
-		cost[0] = uint64(overlap.GetCost(voterCount))
 		if slices.Compare(cost[:], lowestCost[:]) < 0 && !slices.Contains(copyset, candidate) {
 			selected, lowestCost = candidate, cost
 		}

@@ -146,7 +146,7 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 	switch action.Kind {
 	case ActionDrain:
 		err = c.cluster.Drain(ctx, action.FromID)
-	case ActionAddReplica, ActionMoveReplica:
+	case ActionAddReplica, ActionMoveReplica, ActionRemoveReplica:
 		_, err = c.cluster.RequestMove(ctx, action.PartitionID, action.FromID, action.ToID)
 	case ActionTransferLeader:
 		_, err = c.cluster.TransferLeader(ctx, action.PartitionID, action.ToID)
@@ -157,6 +157,13 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 		}
 	case ActionAnnounceFormat:
 		err = c.announceFormat(ctx, action.ToID, action.FormatVersion, observed)
+	case ActionAnnouncePolicy:
+		err = c.cluster.Announce(ctx, action.ToID, &api.Announce{Policy: observed.getPolicy()})
+	case ActionRevokeLoss:
+		err = c.cluster.UpdateMembership(ctx, func(membership *api.Membership) error {
+			membership.GetMember(action.FromID).IsLost = false
+			return nil
+		})
 	case ActionRemoveNode:
 		err = c.removeNode(ctx, action.FromID, observed.reports[action.FromID] != nil)
 	case ActionRaiseFormat:

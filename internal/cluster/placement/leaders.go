@@ -27,21 +27,26 @@ func (n *node) weighLoad(load float64) float64 { return (1 + n.Penalty) * load }
 
 // planLeaderBalance moves leaders from loaded nodes to their less loaded peers.
 // Every transfer reduces the weighted sum of the squared loads, so constant loads cause no cycle.
+// It stays within one rank of the policy's leader regions: a leader moves to a better rank by itself.
 func (p *planner) planLeaderBalance() {
-	totalLoad := 0.0
+	totalLoads, nodeCounts := map[int]float64{}, map[int]float64{}
 	for _, part := range p.partitions {
 		if !part.isMetadata() {
 			part.leader.led = append(part.leader.led, part)
 			part.leader.leaderLoad += part.getLoad()
-			totalLoad += part.getLoad()
+			totalLoads[part.leader.leaderRank] += part.getLoad()
 		}
 	}
-	meanLoad := totalLoad / float64(max(len(p.eligible), 1))
+	sources := slices.DeleteFunc(slices.Clone(p.eligible), func(n *node) bool { return n.IsDraining })
+	for _, n := range sources {
+		nodeCounts[n.leaderRank]++
+	}
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
-		for _, from := range slices.SortedStableFunc(slices.Values(p.eligible), func(a, b *node) int {
+		for _, from := range slices.SortedStableFunc(slices.Values(sources), func(a, b *node) int {
 			return cmp.Compare(b.weighLoad(b.leaderLoad), a.weighLoad(a.leaderLoad))
 		}) {
+			meanLoad := totalLoads[from.leaderRank] / nodeCounts[from.leaderRank]
 			if from.transferCount < maxTransfersPerNode && p.hasCapacity(ActionTransferLeader) && p.planTransfer(from, meanLoad) {
 				hasProgress = true
 			}
@@ -75,7 +80,7 @@ func (p *planner) planTransfer(from *node, meanLoad float64) (isPlanned bool) {
 		}
 		isSettled := part.isSettled()
 		for _, to := range part.replicas {
-			if !isSettled && (part.isCatchingUp(to.ID) || !p.canRelieve(from, to, meanLoad)) {
+			if to.leaderRank != from.leaderRank || !isSettled && (part.isCatchingUp(to.ID) || !p.canRelieve(from, to, meanLoad)) {
 				continue
 			}
 			surplus := from.weighLoad(from.leaderLoad-part.getLoad()/2) - to.weighLoad(to.leaderLoad+part.getLoad()/2)

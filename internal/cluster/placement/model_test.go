@@ -90,7 +90,7 @@ func (m *model) moveLeadersAway(id uint64) {
 func (m *model) countZoneConflicts(partition *Partition) (count int) {
 	for index, id := range partition.Voters {
 		for _, otherID := range partition.Voters[:index] {
-			if api.IsSameZone(m.getNode(id).Zone, m.getNode(otherID).Zone) {
+			if zone := m.getNode(id).Zone; zone != "" && zone == m.getNode(otherID).Zone {
 				count++
 			}
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/topology"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // maxActionsPerKind bounds a round's requests, and the time to plan them.
@@ -17,12 +19,14 @@ func Plan(state State, settings Settings) []Action {
 	p.planDecommissions()
 	p.planEvacuations()
 	p.countOverdueMoves()
+	p.planRepairs()
 	p.planGrowth()
+	p.planShrinkage()
 	p.planSplits()
-	p.planZoneRepairs()
 	p.planReplicaBalance()
 	p.planLeaderBalance()
 	p.planFormat()
+	p.planMemberUpdates()
 	return p.actions
 }
 
@@ -30,10 +34,12 @@ func Plan(state State, settings Settings) []Action {
 // actions planned so far.
 type planner struct {
 	Settings
-	state      State
-	nodes      []*node
+	state State
+	nodes []*node
+	// eligible holds the nodes that may receive replicas.
 	eligible   []*node
 	partitions []*partition
+	topology   topology.Topology
 
 	actions      []Action
 	actionCounts map[ActionKind]int
@@ -41,6 +47,10 @@ type planner struct {
 
 type node struct {
 	Node
+	location   topology.Location
+	leaderRank int
+	// acceptsReplicas is also set for a node that is drained with its whole zone or region.
+	acceptsReplicas bool
 	// replicaCount excludes the replicas that are leaving.
 	replicaCount int
 	// isListed is set if any descriptor lists the node.
@@ -64,6 +74,8 @@ type partition struct {
 	// replicas excludes leaving, which may be nil.
 	replicas []*node
 	leaving  *node
+	// voterCount is what the policy requires.
+	voterCount int
 	// hasAction keeps a round from changing a partition twice.
 	hasAction bool
 }
@@ -89,14 +101,7 @@ func (p *partition) isLost(n *node) bool {
 
 func newPlanner(state State, settings Settings) *planner {
 	p := &planner{Settings: settings, state: state, actionCounts: map[ActionKind]int{}}
-	nodesByID := make(map[uint64]*node, len(state.Nodes))
-	for _, member := range state.Nodes {
-		n := &node{Node: member, peers: map[*node]int{}}
-		p.nodes, nodesByID[n.ID] = append(p.nodes, n), n
-		if n.isEligible() {
-			p.eligible = append(p.eligible, n)
-		}
-	}
+	nodesByID := p.addNodes()
 	getNode := func(id uint64) *node {
 		// A node that joined during the observation is neither live nor dead.
 		if nodesByID[id] == nil {
@@ -106,6 +111,7 @@ func newPlanner(state State, settings Settings) *planner {
 	}
 	for index := range state.Partitions {
 		added := &partition{Partition: &state.Partitions[index], leader: getNode(state.Partitions[index].LeaderID)}
+		added.voterCount = p.getVoterCount(added)
 		for _, id := range added.ListReplicas() {
 			n := getNode(id)
 			if n.isListed = true; id == added.Leaving {
@@ -119,6 +125,43 @@ func newPlanner(state State, settings Settings) *planner {
 		p.partitions = append(p.partitions, added)
 	}
 	return p
+}
+
+// addNodes returns the nodes of the state by ID.
+func (p *planner) addNodes() map[uint64]*node {
+	drains := topology.Census{}
+	for _, member := range p.state.Nodes {
+		if member.IsLive && member.isActive() {
+			drains.AddNode(member.Zone, member.IsDraining)
+		}
+	}
+	p.topology = topology.New(p.listZones(func(n *Node) bool { return !n.isRemoved() }), p.state.Policy)
+	nodesByID := make(map[uint64]*node, len(p.state.Nodes))
+	for _, member := range p.state.Nodes {
+		n := &node{Node: member, peers: map[*node]int{}, location: p.topology.LocateZone(member.Zone), leaderRank: p.state.Policy.RankZone(member.Zone)}
+		p.nodes, nodesByID[n.ID] = append(p.nodes, n), n
+		member.IsDraining = member.IsDraining && !drains.IsFullyAffected(member.Zone)
+		if n.acceptsReplicas = member.isEligible(); n.acceptsReplicas {
+			p.eligible = append(p.eligible, n)
+		}
+	}
+	return nodesByID
+}
+
+func (p *planner) listZones(isIncluded func(*Node) bool) (zones []string) {
+	for _, member := range p.state.Nodes {
+		if isIncluded(&member) {
+			zones = append(zones, member.Zone)
+		}
+	}
+	return zones
+}
+
+func (p *planner) getVoterCount(part *partition) int {
+	if part.isMetadata() && format.IsActive(format.ClusterPolicy, p.state.FormatVersion) {
+		return p.topology.GetMetadataVoterCount(p.listZones((*Node).isActive))
+	}
+	return p.state.Policy.GetVoterCount()
 }
 
 // countMove counts the replica on n if the leader is sending it data. A move from a dead node
@@ -207,5 +250,17 @@ func (p *planner) planFormat() {
 	}
 	if supported > p.state.FormatVersion && supported != math.MaxUint32 {
 		p.addAction(Action{Kind: ActionRaiseFormat, FormatVersion: supported})
+	}
+}
+
+// planMemberUpdates announces the policy to one node, which spreads it, and ends the declared loss of a node that answers.
+func (p *planner) planMemberUpdates() {
+	for _, n := range p.nodes {
+		if n.LacksPolicy && p.actionCounts[ActionAnnouncePolicy] == 0 {
+			p.addAction(Action{Kind: ActionAnnouncePolicy, ToID: n.ID})
+		}
+		if n.IsLive && n.IsDeclaredLost {
+			p.addAction(Action{Kind: ActionRevokeLoss, FromID: n.ID})
+		}
 	}
 }

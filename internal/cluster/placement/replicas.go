@@ -7,12 +7,13 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/topology"
 )
 
 const (
 	// maxPeerCount bounds the replication peers that balancing gives a node. It leaves
 	// a founding node room for a few moves, each of which adds a peer until the
-	// whole copyset has followed.
+	// whole copyset has followed. It doubles with five replicas.
 	maxPeerCount = 14
 	// replicaTolerance is the difference between two nodes' replica counts, as a
 	// fraction of the mean, that is not worth a move.
@@ -24,14 +25,20 @@ func listOthers(replicas []*node, excluded *node) []*node {
 	return slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return n == excluded })
 }
 
-// countZoneConflicts returns how many of others are in the zone of n.
-func countZoneConflicts(n *node, others []*node) (count int) {
-	for _, other := range others {
-		if other != n && api.IsSameZone(n.Zone, other.Zone) {
-			count++
+// appendLocations appends the locations of nodes, without that of excluded.
+func appendLocations(locations []topology.Location, nodes []*node, excluded *node) []topology.Location {
+	for _, n := range nodes {
+		if n != excluded {
+			locations = append(locations, n.location)
 		}
 	}
-	return count
+	return locations
+}
+
+// getCost returns how much a replica of part on n violates the policy, beside those on others.
+func (p *planner) getCost(part *partition, n *node, others []*node) int {
+	var storage [api.MaxVoterCount]topology.Location
+	return p.topology.GetReplicaCost(n.location, appendLocations(storage[:0], others, n), part.voterCount)
 }
 
 // countNewPeers returns how many of others share no partition with n yet.
@@ -53,19 +60,19 @@ func (p *planner) getReplicaMargin() float64 {
 }
 
 // selectDestination returns the best node to join others, or nil. It prefers
-// another zone, then a node that is not much fuller than the emptiest one, then one
+// the lowest getCost, then a node that is not much fuller than the emptiest one, then one
 // that is already their peer. It ignores how busy a node is: waiting for the best
 // one keeps a copyset together.
-func (p *planner) selectDestination(others []*node, excludedIDs ...uint64) (selected *node) {
+func (p *planner) selectDestination(part *partition, others []*node, excludedIDs ...uint64) (selected *node) {
 	var candidates []*node
-	minConflictCount, minReplicaCount := math.MaxInt, math.MaxInt
+	minPolicyCost, minReplicaCount := math.MaxInt, math.MaxInt
 	for _, n := range p.eligible {
-		conflictCount := countZoneConflicts(n, others)
-		if conflictCount > minConflictCount || slices.Contains(others, n) || slices.Contains(excludedIDs, n.ID) {
+		policyCost := p.getCost(part, n, others)
+		if policyCost > minPolicyCost || slices.Contains(others, n) || slices.Contains(excludedIDs, n.ID) {
 			continue
 		}
-		if conflictCount < minConflictCount {
-			candidates, minConflictCount, minReplicaCount = candidates[:0], conflictCount, math.MaxInt
+		if policyCost < minPolicyCost {
+			candidates, minPolicyCost, minReplicaCount = candidates[:0], policyCost, math.MaxInt
 		}
 		candidates, minReplicaCount = append(candidates, n), min(minReplicaCount, n.replicaCount)
 	}
@@ -94,29 +101,58 @@ func (p *planner) addMove(part *partition, from, to *node, isBalancing bool) {
 
 // startCopy makes others and to the planned replicas.
 func (p *partition) startCopy(others []*node, to *node) {
-	p.countReplicas(-1)
-	p.replicas, p.hasAction = append(others, to), true
-	p.countReplicas(1)
+	p.setReplicas(append(others, to))
 	p.leader.moveCount++
 	to.moveCount++
 }
 
-// planGrowth adds replicas in a cluster that was founded with too few nodes. It waits
+func (p *partition) setReplicas(replicas []*node) {
+	p.countReplicas(-1)
+	p.replicas, p.hasAction = replicas, true
+	p.countReplicas(1)
+}
+
+// planGrowth adds replicas after a founding with too few nodes, or a change of the policy. It waits
 // for enough nodes for all of them, since two voters stop when either fails.
 func (p *planner) planGrowth() {
+	hasFailed := map[copysetKey]bool{}
 	for _, part := range p.partitions {
-		if !part.isGrowing() || !part.isSettled() || !p.canSend(part) {
+		if len(part.replicas) >= part.voterCount || !p.hasCapacity(ActionAddReplica) || hasFailed[part.getCopysetKey()] || !part.isSettled() || !p.canSend(part) {
 			continue
 		}
 		spares := slices.DeleteFunc(slices.Clone(p.eligible), func(n *node) bool { return part.HasReplica(n.ID) })
-		if len(part.replicas)+len(spares) < api.ReplicaCount {
-			continue
-		}
-		if to := p.selectDestination(part.replicas); to.moveCount < p.MaxMovesPerNode {
+		if to := p.selectDestination(part, part.replicas); len(part.replicas)+len(spares) >= part.voterCount && to.moveCount < p.MaxMovesPerNode {
 			p.addAction(Action{Kind: ActionAddReplica, PartitionID: part.Id, ToID: to.ID})
 			part.startCopy(part.replicas, to)
 		}
+		hasFailed[part.getCopysetKey()] = !part.hasAction
 	}
+}
+
+// planShrinkage removes replicas above the policy's count, if all others have caught up.
+func (p *planner) planShrinkage() {
+	for _, part := range p.partitions {
+		if part.hasSurplus() && part.isSettled() && p.hasCapacity(ActionRemoveReplica) {
+			p.addRemoval(part, p.selectSurplusReplica(part))
+		}
+	}
+}
+
+// selectSurplusReplica prefers to leave the best placement, then to keep the leader, then to relieve a full node.
+func (p *planner) selectSurplusReplica(part *partition) *node {
+	getCost := func(n *node) []int {
+		cost := []int{p.topology.GetPartitionCost(appendLocations(nil, part.replicas, n), part.voterCount), 0, -n.replicaCount}
+		if n == part.leader {
+			cost[1] = 1
+		}
+		return cost
+	}
+	return slices.MinFunc(part.replicas, func(a, b *node) int { return slices.Compare(getCost(a), getCost(b)) })
+}
+
+func (p *planner) addRemoval(part *partition, from *node) {
+	p.addAction(Action{Kind: ActionRemoveReplica, PartitionID: part.Id, FromID: from.ID})
+	part.setReplicas(listOthers(part.replicas, from))
 }
 
 // planEvacuations replaces lost replicas, and then moves those of decommissioning nodes.
@@ -130,7 +166,7 @@ func (p *planner) planEvacuations() {
 		index := slices.IndexFunc(part.replicas, func(n *node) bool { return !n.isActive() })
 		if index >= 0 && !part.hasAction && part.leaving == nil {
 			from := part.replicas[index]
-			p.planMove(part, from, countZoneConflicts(from, part.replicas), false)
+			p.planMove(part, from, p.getCost(part, from, part.replicas))
 		}
 	}
 }
@@ -139,7 +175,7 @@ func (p *planner) planEvacuations() {
 func (p *planner) planReplacement(part *partition, lost *node) {
 	switch {
 	case part.leaving == nil:
-		p.planMove(part, lost, math.MaxInt, false)
+		p.planMove(part, lost, math.MaxInt)
 	case part.leaving.IsLive && (!part.isLost(part.leaving) || part.HasVoter(part.leaving.ID) && !part.HasVoter(lost.ID)):
 		// The move in progress cannot complete, so the lost replica leaves instead. If both are
 		// lost, the learner goes first, since the leader removes it without waiting for the others.
@@ -147,34 +183,39 @@ func (p *planner) planReplacement(part *partition, lost *node) {
 	}
 }
 
-// planMove moves the replica on from if the best destination has at most
-// maxConflictCount other replicas in its zone, and is not busy.
-func (p *planner) planMove(part *partition, from *node, maxConflictCount int, isBalancing bool) {
+// planMove moves the replica on from if the best destination has a getCost of at most
+// maxCost, and is not busy. A surplus replica needs no destination.
+func (p *planner) planMove(part *partition, from *node, maxCost int) {
+	if part.hasSurplus() {
+		p.addRemoval(part, from)
+		return
+	}
 	if !p.canSend(part) || part.isGrowing() && part.HasVoter(from.ID) {
 		return
 	}
 	others := listOthers(part.replicas, from)
-	to := p.selectDestination(others, part.BlockedIDs...)
-	if to != nil && to != from && to.moveCount < p.MaxMovesPerNode && countZoneConflicts(to, others) <= maxConflictCount {
-		p.addMove(part, from, to, isBalancing)
+	to := p.selectDestination(part, others, part.BlockedIDs...)
+	if to != nil && to != from && to.moveCount < p.MaxMovesPerNode && p.getCost(part, to, others) <= maxCost {
+		p.addMove(part, from, to, false)
 	}
 }
 
-// planZoneRepairs separates replicas that share a zone, once another is available.
-func (p *planner) planZoneRepairs() {
+// planRepairs moves replicas that violate the policy, once a better node is available.
+func (p *planner) planRepairs() {
 	// Partitions on the same nodes fail alike, and each attempt visits all nodes.
 	hasFailed := map[copysetKey]bool{}
 	for _, part := range p.partitions {
-		var from *node
-		for _, n := range part.replicas {
-			if countZoneConflicts(n, part.replicas) > 0 && part.canMoveReplica(n) && (from == nil || n.replicaCount > from.replicaCount) {
-				from = n
-			}
-		}
-		if from == nil || !part.isSettled() || !p.canSend(part) || hasFailed[part.getCopysetKey()] {
+		if hasFailed[part.getCopysetKey()] || len(part.replicas) != part.voterCount || !part.isSettled() || !p.canSend(part) {
 			continue
 		}
-		p.planMove(part, from, countZoneConflicts(from, part.replicas)-1, true)
+		getCost := func(n *node) int { return p.getCost(part, n, part.replicas) }
+		for _, from := range slices.SortedStableFunc(slices.Values(part.replicas), func(a, b *node) int {
+			return cmp.Or(cmp.Compare(getCost(b), getCost(a)), cmp.Compare(b.replicaCount, a.replicaCount))
+		}) {
+			if !part.hasAction && getCost(from) > 0 && part.canMoveReplica(from) {
+				p.planMove(part, from, getCost(from)-1)
+			}
+		}
 		hasFailed[part.getCopysetKey()] = !part.hasAction
 	}
 }
@@ -182,12 +223,14 @@ func (p *planner) planZoneRepairs() {
 // isGrowing reports whether the partition has too few replicas to move a voter.
 func (p *partition) isGrowing() bool { return len(p.replicas) < api.ReplicaCount }
 
+func (p *partition) hasSurplus() bool { return len(p.replicas) > p.voterCount }
+
 func (p *partition) canMoveReplica(from *node) bool {
 	return !p.isGrowing() && (!p.IsPinned || from != p.leader)
 }
 
 // copysetKey holds the voters of a settled partition.
-type copysetKey [api.ReplicaCount]uint64
+type copysetKey [api.MaxVoterCount]uint64
 
 func (p *partition) getCopysetKey() (key copysetKey) {
 	copy(key[:], p.Voters)
@@ -203,7 +246,7 @@ type copyset struct {
 func (p *planner) listCopysets() (copysets []*copyset) {
 	byKey := map[copysetKey]*copyset{}
 	for _, part := range p.partitions {
-		if !part.isSettled() || part.isMetadata() {
+		if !part.isSettled() || part.isMetadata() || len(part.replicas) != part.voterCount {
 			continue
 		}
 		key := part.getCopysetKey()
@@ -243,12 +286,12 @@ func (p *planner) selectSource(copysets []*copyset, to *node, margin float64) (s
 	lowestCost := [2]int{math.MaxInt}
 	for _, set := range copysets {
 		for _, from := range set.members {
-			if float64(from.replicaCount-to.replicaCount) <= margin || !from.isEligible() || slices.Contains(set.members, to) {
+			if float64(from.replicaCount-to.replicaCount) <= margin || !from.acceptsReplicas || slices.Contains(set.members, to) {
 				continue
 			}
-			var storage [api.ReplicaCount]*node
+			var storage [api.MaxVoterCount]*node
 			others := slices.DeleteFunc(append(storage[:0], set.members...), func(n *node) bool { return n == from })
-			if countZoneConflicts(to, others) > countZoneConflicts(from, others) {
+			if part := set.partitions[0]; p.getCost(part, to, others) > p.getCost(part, from, others) {
 				continue
 			}
 			// A node that would otherwise stay half empty may exceed the limit.
@@ -274,7 +317,7 @@ func getPeerExcess(to *node, others []*node) int {
 			peerCount = max(peerCount, len(other.peers)+1, len(to.peers)+countNewPeers(to, others))
 		}
 	}
-	return max(peerCount-maxPeerCount, 0)
+	return max(peerCount-maxPeerCount*len(others)/(api.ReplicaCount-1), 0)
 }
 
 // selectPartition prefers a partition whose leader need not change.
@@ -306,13 +349,17 @@ func checkDecommission(state State, nodeID uint64) error {
 				continue
 			}
 			others := listOthers(replicas, from)
-			to := p.selectDestination(others)
+			if len(others) >= part.voterCount {
+				replicas = others
+				continue
+			}
+			to := p.selectDestination(part, others)
 			if to == nil {
 				return fmt.Errorf("its replica of %s has nowhere to go: every other node has a replica already, or is unreachable, drained, out of disk space or decommissioning; add a node first",
 					part.formatName())
 			}
-			if countZoneConflicts(to, others) > countZoneConflicts(from, others) {
-				return fmt.Errorf("its replica of %s has nowhere to go without sharing zone %q with another; add a node in zone %q first",
+			if p.getCost(part, to, others) > p.getCost(part, from, others) {
+				return fmt.Errorf("its replica of %s has nowhere to go but zone %q, which would violate the placement policy; add a node in zone %q first",
 					part.formatName(), to.Zone, from.Zone)
 			}
 			replicas = append(others, to)

@@ -51,6 +51,8 @@ type State struct {
 	IsComplete bool
 	// FormatVersion is the committed active version.
 	FormatVersion uint32
+	// Policy is the newest that is committed or that a node knows, or nil.
+	Policy *api.ClusterPolicy
 }
 
 // isQuiet reports whether all members are up and no change is in progress.
@@ -64,8 +66,9 @@ type Node struct {
 	ID    uint64
 	Zone  string
 	State api.MemberState
-	// IsLive is set if the node answered, and IsDead once it has not for ReplaceAfter.
-	IsLive, IsDead bool
+	// IsLive is set if the node answered, and IsDead once it has not for ReplaceAfter
+	// outside an outage of its zone, or at once if IsDeclaredLost.
+	IsLive, IsDead, IsDeclaredLost bool
 	// Penalty is the fraction, from 0 to 1, by which a leader weighs more on this node,
 	// because it has been more overloaded than the others.
 	Penalty float64
@@ -81,13 +84,15 @@ type Node struct {
 	UnreachableIDs   []uint64
 	MaxFormatVersion uint32
 	FormatVersion    uint32
+	// LacksPolicy is set if the node's policy is older than State.Policy.
+	LacksPolicy bool
 }
 
 func (n *Node) isActive() bool { return n.State == api.MemberState_MEMBER_STATE_ACTIVE }
 
 func (n *Node) isRemoved() bool { return n.State == api.MemberState_MEMBER_STATE_REMOVED }
 
-// isEligible reports whether the node may receive replicas and leaders.
+// isEligible reports whether the node may receive both replicas and leaders.
 func (n *Node) isEligible() bool { return n.IsLive && n.isActive() && !n.IsDraining && !n.IsStalled }
 
 // Partition is a partition as its leader reports it.
@@ -125,11 +130,14 @@ const (
 	ActionDrain          ActionKind = "drain"           // FromID
 	ActionAddReplica     ActionKind = "add_replica"     // PartitionID, ToID
 	ActionMoveReplica    ActionKind = "move_replica"    // PartitionID, FromID, ToID
+	ActionRemoveReplica  ActionKind = "remove_replica"  // PartitionID, FromID
 	ActionTransferLeader ActionKind = "transfer_leader" // PartitionID, FromID, ToID
 	ActionSplit          ActionKind = "split"           // PartitionID, and its leader FromID
 	ActionRemoveNode     ActionKind = "remove_node"     // FromID
 	ActionRaiseFormat    ActionKind = "raise_format"    // FormatVersion
 	ActionAnnounceFormat ActionKind = "announce_format" // ToID, FormatVersion
+	ActionAnnouncePolicy ActionKind = "announce_policy" // ToID
+	ActionRevokeLoss     ActionKind = "revoke_loss"     // FromID
 )
 
 // Action is one step of a plan.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/topology"
 )
 
 const (
@@ -26,6 +27,15 @@ type observation struct {
 	// nodes is the directory's list, and reports holds the answers by node ID.
 	nodes   []*api.NodeInfo
 	reports map[uint64]*api.NodeStatus
+}
+
+// getPolicy consults the nodes too, since the metadata partition lacks the founding policy.
+func (o observation) getPolicy() *api.ClusterPolicy {
+	policy := o.membership.Policy
+	for _, report := range o.reports {
+		policy = api.SelectNewerPolicy(policy, report.GetPolicy())
+	}
+	return policy
 }
 
 // tracker holds what takes more than one observation to know. A new tracker
@@ -78,7 +88,7 @@ func newTracker(settings Settings) *tracker {
 }
 
 func (t *tracker) buildState(observed observation) State {
-	state := State{FormatVersion: observed.membership.FormatVersion}
+	state := State{FormatVersion: observed.membership.FormatVersion, Policy: observed.getPolicy()}
 	zones := map[uint64]string{}
 	for _, info := range observed.nodes {
 		zones[info.Id] = info.Zone
@@ -89,13 +99,21 @@ func (t *tracker) buildState(observed observation) State {
 	recordCondition := func(key condition) (hasTimedOut bool) {
 		return continueTimer(previousTimes, t.conditionTimes, key, observed.time) >= t.ReplaceAfter
 	}
+	outages := topology.Census{}
+	for _, member := range observed.membership.Members {
+		if !member.IsRemoved() {
+			outages.AddNode(zones[member.Id], observed.reports[member.Id] == nil)
+		}
+	}
 	var leaders []*api.ReplicaStatus
 	blockedIDsByPartitionID := map[uint64][]uint64{}
 	for _, member := range observed.membership.Members {
 		report := observed.reports[member.Id]
+		// The timer starts after an outage, since the nodes of a zone do not return all at once.
+		isDead := report == nil && (member.IsLost || !outages.IsMostlyAffected(zones[member.Id]) && recordCondition(condition{kind: conditionSilent, nodeID: member.Id}))
 		state.Nodes = append(state.Nodes, Node{
 			ID: member.Id, Zone: zones[member.Id], State: member.State,
-			IsLive: report != nil, IsDead: report == nil && recordCondition(condition{kind: conditionSilent, nodeID: member.Id}),
+			IsLive: report != nil, IsDead: isDead, IsDeclaredLost: member.IsLost, LacksPolicy: report != nil && api.ComparePolicies(report.Policy, state.Policy) < 0,
 			HasLastingStall: report.GetStalled() && recordCondition(condition{kind: conditionStalled, nodeID: member.Id}),
 			IsDraining:      report.GetDraining(), IsStalled: report.GetStalled(), IsDegraded: report.GetDegradation() != "",
 			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(), UnreachableIDs: report.GetUnreachableIds(),
