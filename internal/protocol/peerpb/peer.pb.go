@@ -774,9 +774,11 @@ type Ping struct {
 	// The lowest round trip to the receiver that the sender's process has measured.
 	MinRoundTrip int64 `protobuf:"varint,14,opt,name=min_round_trip,json=minRoundTrip,proto3" json:"min_round_trip,omitempty"`
 	// The sender's disk or links are much slower than those of its peers.
-	Degraded      bool `protobuf:"varint,16,opt,name=degraded,proto3" json:"degraded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Degraded bool `protobuf:"varint,16,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	// The peers that the sender cannot reach, if the policy has leader regions.
+	UnreachableIds []uint64 `protobuf:"varint,470,rep,packed,name=unreachable_ids,json=unreachableIds,proto3" json:"unreachable_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -919,6 +921,13 @@ func (x *Ping) GetDegraded() bool {
 		return x.Degraded
 	}
 	return false
+}
+
+func (x *Ping) GetUnreachableIds() []uint64 {
+	if x != nil {
+		return x.UnreachableIds
+	}
+	return nil
 }
 
 // Requests the directory entries that changed after version.
@@ -2011,7 +2020,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\bliveness\x18\x14 \x01(\v2\x19.handoffdb.LivenessReportR\blivenessJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +
 	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
-	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xc2\x04\n" +
+	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xec\x04\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -2034,7 +2043,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"logLatency\x12!\n" +
 	"\flink_latency\x18\r \x01(\x03R\vlinkLatency\x12$\n" +
 	"\x0emin_round_trip\x18\x0e \x01(\x03R\fminRoundTrip\x12\x1a\n" +
-	"\bdegraded\x18\x10 \x01(\bR\bdegradedJ\x04\b\a\x10\b\")\n" +
+	"\bdegraded\x18\x10 \x01(\bR\bdegraded\x12(\n" +
+	"\x0funreachable_ids\x18\xd6\x03 \x03(\x04R\x0eunreachableIdsJ\x04\b\a\x10\b\")\n" +
 	"\rDirectoryPull\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xc5\x02\n" +
 	"\x0fDirectoryUpdate\x12 \n" +
