@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -153,7 +154,30 @@ func (s *Service) shedIfUnresolved(call service.Call) (isShed bool) {
 
 func (s *Service) readForRestore(call service.Call, read *api.RestoreRead) {
 	result := s.leader.Partition.Rows.Read(storage.View{}, &api.Read{Range: &api.RangeRead{Start: read.Start, End: read.End}}, s.leader.Settings.StepBytes)
+	if s.hasPreparedDelete(result.Rows) {
+		s.leader.ShedCall(call, "a prepared transaction may have deleted a row")
+		return
+	}
 	s.leader.ConfirmLeadership(func() { call.Respond(&api.Response{Result: result}) })
+}
+
+// hasPreparedDelete reports whether a prepared transaction, whose commit may already be acknowledged,
+// can delete one of rows. Its puts need no wait, since the restore reads again under its lock.
+func (s *Service) hasPreparedDelete(rows []*api.Row) bool {
+	partition := s.leader.Partition
+	for prepared := range partition.Prepared.All() {
+		owner := partition.Intents.GetOwner(prepared.Record.Id)
+		if owner != nil && slices.ContainsFunc(rows, func(row *api.Row) bool { return partition.Intents.HasKey(owner, row.Key) }) {
+			return true
+		}
+		for _, write := range prepared.Record.Writes {
+			_, isRead := slices.BinarySearchFunc(rows, write.Key, func(row *api.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+			if isRead && write.Kind == api.MutationKind_MUTATION_KIND_DELETE {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // proposeRestoreWrites takes no locks and records no outcome: the restore lock excludes all

@@ -59,3 +59,35 @@ func TestWritesWaitForPreparedTransactions(t *testing.T) {
 	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: &logpb.TransactionRecord{Id: id[:]}}})
 	require.Equal(t, api.ErrorCode_ERROR_CODE_OVERLOADED, f.writeRow(2).GetCode())
 }
+
+func TestReadWithoutLockWaitsForPreparedDelete(t *testing.T) {
+	id := api.NewTransactionID(1, 1, 1)
+	newRecord := func(kind api.MutationKind, key string) *logpb.TransactionRecord {
+		return &logpb.TransactionRecord{Id: id[:], Writes: []*api.Mutation{{Kind: kind, Key: []byte(key)}}}
+	}
+	for name, test := range map[string]struct {
+		spill, prepare *logpb.TransactionRecord
+		isShed         bool
+	}{
+		"delete":              {nil, newRecord(api.MutationKind_MUTATION_KIND_DELETE, "a"), true},
+		"spilled delete":      {newRecord(api.MutationKind_MUTATION_KIND_DELETE, "a"), &logpb.TransactionRecord{Id: id[:]}, true},
+		"delete of other key": {nil, newRecord(api.MutationKind_MUTATION_KIND_DELETE, "b"), false},
+		"put":                 {nil, newRecord(api.MutationKind_MUTATION_KIND_PUT, "a"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			require.Nil(t, f.writeRow(2))
+			require.Nil(t, f.sendStep(&api.Restore{Generation: 2, Step: &api.Restore_Lift{Lift: &api.RestoreFence{}}}))
+			if test.spill != nil {
+				f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Spill{Spill: test.spill}})
+			}
+			f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: test.prepare}})
+			err := f.sendStep(&api.Restore{Step: &api.Restore_Read{Read: &api.RestoreRead{}}})
+			if test.isShed {
+				require.Equal(t, api.ErrorCode_ERROR_CODE_OVERLOADED, err.GetCode())
+			} else {
+				require.Nil(t, err)
+			}
+		})
+	}
+}
