@@ -49,7 +49,7 @@ var (
 	// ErrOutcomeExpired is the cause of an OutcomeUnknownError for a transaction
 	// that, by its start time, is older than the cluster's retention, that may
 	// belong to another cluster, or whose record may have been on lost disks.
-	ErrOutcomeExpired = errors.New("transaction is older than the outcome retention, or from another cluster; check the client's clock")
+	ErrOutcomeExpired = errors.New("transaction is older than the outcome retention, from another cluster, or may precede an accepted loss of data; check the client's clock if it is recent and no partition was recovered")
 )
 
 // AbortedError reports that a transaction ended without effects. The caller may
