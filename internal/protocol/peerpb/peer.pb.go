@@ -773,7 +773,9 @@ type Ping struct {
 	LinkLatency int64 `protobuf:"varint,13,opt,name=link_latency,json=linkLatency,proto3" json:"link_latency,omitempty"`
 	// The lowest round trip to the receiver that the sender's process has measured.
 	MinRoundTrip int64 `protobuf:"varint,14,opt,name=min_round_trip,json=minRoundTrip,proto3" json:"min_round_trip,omitempty"`
-	// The sender's disk or links are much slower than those of its peers.
+	// The longest that the sender has recently waited for a CPU, per second that it ran.
+	CpuDelay int64 `protobuf:"varint,440,opt,name=cpu_delay,json=cpuDelay,proto3" json:"cpu_delay,omitempty"`
+	// The sender's CPU, disk or links are much slower than those of its peers.
 	Degraded bool `protobuf:"varint,16,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	// The peers that the sender cannot reach, if the policy has leader regions.
 	UnreachableIds []uint64 `protobuf:"varint,470,rep,packed,name=unreachable_ids,json=unreachableIds,proto3" json:"unreachable_ids,omitempty"`
@@ -912,6 +914,13 @@ func (x *Ping) GetLinkLatency() int64 {
 func (x *Ping) GetMinRoundTrip() int64 {
 	if x != nil {
 		return x.MinRoundTrip
+	}
+	return 0
+}
+
+func (x *Ping) GetCpuDelay() int64 {
+	if x != nil {
+		return x.CpuDelay
 	}
 	return 0
 }
@@ -2020,7 +2029,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\bliveness\x18\x14 \x01(\v2\x19.handoffdb.LivenessReportR\blivenessJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +
 	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
-	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xec\x04\n" +
+	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\x8a\x05\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -2042,7 +2051,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\vlog_latency\x18\f \x01(\x03R\n" +
 	"logLatency\x12!\n" +
 	"\flink_latency\x18\r \x01(\x03R\vlinkLatency\x12$\n" +
-	"\x0emin_round_trip\x18\x0e \x01(\x03R\fminRoundTrip\x12\x1a\n" +
+	"\x0emin_round_trip\x18\x0e \x01(\x03R\fminRoundTrip\x12\x1c\n" +
+	"\tcpu_delay\x18\xb8\x03 \x01(\x03R\bcpuDelay\x12\x1a\n" +
 	"\bdegraded\x18\x10 \x01(\bR\bdegraded\x12(\n" +
 	"\x0funreachable_ids\x18\xd6\x03 \x03(\x04R\x0eunreachableIdsJ\x04\b\a\x10\b\")\n" +
 	"\rDirectoryPull\x12\x18\n" +

@@ -996,6 +996,13 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.CpuDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuDelay))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LacksIdentity {
 		i--
 		if m.LacksIdentity {
@@ -2572,6 +2579,9 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.LacksIdentity {
 		n += 3
+	}
+	if m.CpuDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuDelay))
 	}
 	if len(m.UnreachableIds) > 0 {
 		l = 0
@@ -5016,6 +5026,25 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksIdentity = bool(v != 0)
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuDelay", wireType)
+			}
+			m.CpuDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 470:
 			if wireType == 0 {
 				var v uint64
@@ -9334,6 +9363,25 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksIdentity = bool(v != 0)
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuDelay", wireType)
+			}
+			m.CpuDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 470:
 			if wireType == 0 {
 				var v uint64
