@@ -13,6 +13,8 @@ const (
 	MaxClientNameBytes = 128
 	// SlowDiskPrefix begins a NodeStatus.Degradation that the disk causes.
 	SlowDiskPrefix = "disk is slow"
+	// StarvedPrefix begins a NodeStatus.Degradation that a lack of CPU time causes.
+	StarvedPrefix = "CPU is contended or throttled"
 )
 
 // AddCounts adds the waits of other to k.

@@ -206,6 +206,7 @@ func (n *Node) tick() {
 	n.loop.After(liveness.PingInterval, n.tick)
 	n.updateMonitoredPeers()
 	n.detector.Self.DiskState, n.detector.Self.IsDraining = n.Runtime.GetDiskState(), n.isDrained || n.isStopping
+	n.detector.SampleCPU(n.Runtime.GetCPUUsage, n.loop.Now())
 	n.detector.Tick(n.replicas.SampleProgress(), n.loop.Now())
 	n.publishView()
 	for _, deadline := range n.detector.ListSilenceDeadlines() {

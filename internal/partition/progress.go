@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 )
 
@@ -70,6 +71,7 @@ func (s *ReplicaStore) SampleProgress() (progress liveness.Progress) {
 	for _, w := range s.workers {
 		latency, age, stallCount := w.progress.takeSample(w.loop.GetBacklog() > 0, w.loop.ReadClock())
 		progress.LogLatency, maxAge = getLowerLatency(progress.LogLatency, latency), max(maxAge, age)
+		progress.QueueDelay = max(progress.QueueDelay, w.loop.GetClassDelay(eventloop.ClassUrgent), w.loop.GetClassDelay(eventloop.ClassStarted))
 		progress.StallDuration = max(progress.StallDuration, time.Duration(stallCount)*liveness.PingInterval)
 	}
 	if progress.LogLatency == 0 {

@@ -84,6 +84,8 @@ func checkHardware(status *api.NodeStatus, diagnostics *api.Diagnostics) *Findin
 		return &Finding{Kind: FullDisk, Summary: subject + " has a full disk.", Remedy: "Delete rows or add space."}
 	case strings.HasPrefix(status.Degradation, api.SlowDiskPrefix):
 		return &Finding{Kind: SlowDisk, Summary: fmt.Sprintf("%s is degraded, because its %s.", subject, status.Degradation), Remedy: diskRemedy}
+	case strings.HasPrefix(status.Degradation, api.StarvedPrefix):
+		return &Finding{Kind: OverloadedNode, Summary: fmt.Sprintf("%s is degraded, because its %s.", subject, status.Degradation), Remedy: "Look for other programs that use its CPUs, or raise its CPU quota."}
 	case status.Stalled:
 		return &Finding{Kind: SlowDisk, Summary: fmt.Sprintf("%s is stalled: its %s.", subject, (&api.NodeStatus{Stalled: true}).DescribeFault()), Remedy: diskRemedy}
 	case logLatency >= slowLogLatency:

@@ -23,6 +23,8 @@ type Runtime interface {
 	GetRandom() uint64
 	// GetDiskState reports how low the free space is. It is cheap.
 	GetDiskState() api.DiskState
+	// GetCPUUsage returns the zero value if the operating system keeps no such account.
+	GetCPUUsage() CPUUsage
 }
 
 // Sender is the sending half of a connection. Neither method blocks; a sender

@@ -37,6 +37,8 @@ type Progress struct {
 	LogLatency time.Duration
 	// StallDuration is how long a loop or the log has had work without completing any.
 	StallDuration time.Duration
+	// QueueDelay is the age of the oldest message or request that a loop has not finished.
+	QueueDelay time.Duration
 }
 
 // latencyWindow holds the latest samples. A node's lowest is compared with its peers'
@@ -97,11 +99,12 @@ func getLowerMedian(latencies []time.Duration) time.Duration {
 // selfMonitor is the state from which a node judges itself.
 type selfMonitor struct {
 	log, link latencyWindow
-	// scheduling holds the delays of the ticks. A lack of processor time lengthens all
-	// measurements, and moving leaders would only move the load.
-	scheduling   latencyWindow
-	degradation  string
-	recoveryTime time.Duration
+	cpu       cpuMonitor
+	// scheduling holds the delays of the ticks, and queueing those of the loops' input. They
+	// lengthen the other measurements, without a fault of the disk or the network.
+	scheduling, queueing latencyWindow
+	degradation          string
+	recoveryTime         time.Duration
 }
 
 // GetDegradation describes why this node is degraded, or returns "".
@@ -118,7 +121,7 @@ func (d *Detector) GetLogLatency() time.Duration {
 
 // judgeSelf sets Self.IsStalled and Self.IsDegraded.
 func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
-	var logLatencies, linkLatencies, roundTrips, minRoundTrips []time.Duration
+	var logLatencies, linkLatencies, cpuDelays, roundTrips, minRoundTrips []time.Duration
 	reachableCount, degradedCount := 1, 1
 	for _, peer := range d.peers {
 		if !peer.isReachable {
@@ -129,34 +132,39 @@ func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 		}
 		logLatencies = append(logLatencies, time.Duration(peer.last.GetLogLatency()))
 		linkLatencies = append(linkLatencies, time.Duration(peer.last.GetLinkLatency()))
+		cpuDelays = append(cpuDelays, time.Duration(peer.last.GetCpuDelay()))
 		if peer.roundTrip > 0 {
 			roundTrips, minRoundTrips = append(roundTrips, peer.roundTrip), append(minRoundTrips, peer.getUsualRoundTrip())
 		}
 	}
 	m := &d.monitor
 	m.log.addSample(progress.LogLatency, now)
+	m.queueing.addSample(max(progress.QueueDelay, 1), now)
 	// The median ignores the links to a slow minority, which are the others' fault.
 	m.link.addSample(getLowerMedian(roundTrips), now)
 
 	logBaseline, linkBaseline := m.log.getBaseline(logLatencies), m.link.getBaseline(linkLatencies)
 	d.Self.IsStalled = progress.StallDuration >= min(max(minStallDuration, slowFactor*logBaseline), maxStallDuration)
-	schedulingDelay := m.scheduling.getHighest()
+	schedulingDelay, cpuBaseline := m.scheduling.getHighest(), m.cpu.delays.getBaseline(cpuDelays)
 	switch {
+	// Load moves with the leaders, so only a minority may shed them. Otherwise they would circulate.
+	case m.cpu.isStarved(cpuBaseline) && 2*degradedCount < reachableCount:
+		m.recordDegradation(api.StarvedPrefix+": a second of work", time.Second+m.cpu.delays.getLowest(), time.Second+cpuBaseline, now+m.cpu.recordStarvation(now))
 	case m.log.isSlow(logBaseline, schedulingDelay):
-		m.recordDegradation(api.SlowDiskPrefix+": a log write", m.log.getLowest(), logBaseline, now)
+		m.recordDegradation(api.SlowDiskPrefix+": a log write", m.log.getLowest(), logBaseline, now+recoveryDuration)
 	// A link that was never faster is long, as between zones, and not slow.
-	case m.link.isSlow(linkBaseline, max(schedulingDelay, getLowerMedian(minRoundTrips))):
-		m.recordDegradation("network is slow: a round trip", m.link.getLowest(), linkBaseline, now)
+	case m.cpu.deniedCount == 0 && m.link.isSlow(linkBaseline, max(schedulingDelay, m.queueing.getHighest(), getLowerMedian(minRoundTrips))):
+		m.recordDegradation("network is slow: a round trip", m.link.getLowest(), linkBaseline, now+recoveryDuration)
 	case now >= m.recoveryTime, degradedCount > 1 && 2*degradedCount > reachableCount:
-		m.degradation = ""
+		m.degradation, m.recoveryTime = "", 0
 	}
 	d.Self.IsDegraded = m.degradation != ""
 }
 
-func (m *selfMonitor) recordDegradation(subject string, latency, baseline, now time.Duration) {
+func (m *selfMonitor) recordDegradation(subject string, latency, baseline, recoveryTime time.Duration) {
 	const precision = 100 * time.Microsecond
 	m.degradation = fmt.Sprintf("%s took %v, against %v on its peers", subject, latency.Round(precision), max(baseline.Round(precision), precision))
-	m.recoveryTime = now + recoveryDuration
+	m.recoveryTime = max(m.recoveryTime, recoveryTime)
 }
 
 // recordRoundTrip takes a measurement, which excludes the time that the peer held the ping.

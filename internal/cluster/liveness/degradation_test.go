@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -11,12 +12,14 @@ import (
 type trio struct {
 	detector *Detector
 	now      time.Duration
+	cpu      env.CPUUsage
 }
 
 // tickInput is what node 1 observes in one interval.
 type tickInput struct {
 	progress             Progress
 	roundTrip, tickDelay time.Duration
+	cpu                  env.CPUUsage
 	// peerPings holds the reports of nodes 2 and 3.
 	peerPings [2]*peerpb.Ping
 }
@@ -44,6 +47,8 @@ func (n *trio) runTicks(count int, input tickInput) {
 			n.detector.HandlePing(uint64(index+2), ping, n.now+input.roundTrip)
 		}
 		n.now += PingInterval + input.tickDelay
+		n.cpu = env.CPUUsage{RunTime: n.cpu.RunTime + input.cpu.RunTime, WaitTime: n.cpu.WaitTime + input.cpu.WaitTime, CPUCount: 1}
+		n.detector.SampleCPU(func() env.CPUUsage { return n.cpu }, n.now)
 		n.detector.Tick(input.progress, n.now)
 	}
 }
@@ -54,6 +59,7 @@ func TestNodeJudgesItselfAgainstItsPeers(t *testing.T) {
 	slowLinks := func(input *tickInput) { input.roundTrip = slow }
 	stall := func(input *tickInput) { input.progress = Progress{minStallDuration, minStallDuration} }
 	starvation := func(input *tickInput) { input.tickDelay = slow / 2 }
+	queueing := func(input *tickInput) { input.progress.QueueDelay = slow / 2 }
 	slowPeer := func(input *tickInput) {
 		input.peerPings[0].LogLatency, input.peerPings[0].LinkLatency = int64(minStallDuration), int64(slow)
 	}
@@ -69,6 +75,7 @@ func TestNodeJudgesItselfAgainstItsPeers(t *testing.T) {
 		{"slow links", windowLength, changes{slowLinks}, true, false},
 		{"brief slowness", windowLength - 1, changes{slowDisk, slowLinks}, false, false},
 		{"lack of processor time", 2 * windowLength, changes{slowDisk, slowLinks, starvation}, false, false},
+		{"own queueing", 2 * windowLength, changes{slowLinks, queueing}, false, false},
 		{"slow majority", 2 * windowLength, changes{stall, slowLinks, slowPeer}, false, false},
 		{"stall", windowLength, changes{stall}, true, true},
 		{"stall beside a peer without measurements", windowLength, changes{stall, slowLinks, unmeasuredPeer}, false, true},

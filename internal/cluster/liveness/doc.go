@@ -25,4 +25,15 @@
 //   - Stalled: its log or an event loop makes no progress for 500 ms, or for up to 3 s if the
 //     median log is slow too. The node hands off its leaders, and its followers campaign after
 //     150 ms. After 5 s it counts as dead.
+//
+// # Starved nodes
+//
+// Every 300 ms a node reads how long its threads have run, and how long they have waited in a run
+// queue or for a quota. Waiting counts only up to the time of its CPUs that the node has not used
+// itself. Pings carry the ratio of the two. A node is also degraded if, in four consecutive samples,
+// it waits a third of the time and its ratio is twice the median, unless half of the nodes would
+// then be degraded. That lasts 5 s longer, and twice as long after each recurrence, up to 10 minutes.
+//
+// A round trip includes the node's own queues. It counts as slow only while the node has CPU time,
+// and only if it is also four times the queue delay of the node's loops.
 package liveness

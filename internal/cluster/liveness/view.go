@@ -11,7 +11,7 @@ type Peer struct {
 	IsReachable bool
 	// IsStalled is set while the peer reports that its disk or a loop makes no progress.
 	IsStalled bool
-	// IsDegraded is set while the peer reports that its disk or its links are much
+	// IsDegraded is set while the peer reports that its CPU, disk or links are much
 	// slower than those of its own peers.
 	IsDegraded bool
 	IsDraining bool

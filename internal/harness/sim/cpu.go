@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 )
 
@@ -27,8 +28,18 @@ const (
 // chargeCPU advances the time of the running turn. Work outside the loops is free.
 func (p *Process) chargeCPU(cost time.Duration, byteCount int) {
 	if p.isInTurn {
-		p.Now += (cost + time.Duration(byteCount)*byteCost) * time.Duration(p.machine.CPUSlowdown)
+		runTime := (cost + time.Duration(byteCount)*byteCost) * time.Duration(p.machine.CPUSlowdown)
+		waitTime := runTime * time.Duration(p.machine.CompetitorCount)
+		p.Now += runTime + waitTime
+		p.machine.waitTime += waitTime
 	}
+}
+
+// GetCPUUsage implements env.Runtime.
+func (p *Process) GetCPUUsage() env.CPUUsage {
+	// cpuCount exceeds the number of loops, each of which has its own core.
+	const cpuCount = 64
+	return env.CPUUsage{RunTime: p.machine.busyTime - p.machine.waitTime, WaitTime: p.machine.waitTime, CPUCount: cpuCount}
 }
 
 // runChargedTurn runs a turn on a core of its own. The simulated time advances during

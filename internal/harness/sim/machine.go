@@ -33,6 +33,9 @@ type Machine struct {
 	// CPUSlowdown multiplies the CPU costs, and busyTime is their sum on all loops.
 	CPUSlowdown int
 	busyTime    time.Duration
+	// CompetitorCount busy threads share the core of each loop. waitTime is their part of busyTime.
+	CompetitorCount int
+	waitTime        time.Duration
 	// IsDecommissioned exempts the node from health checks. MayBeRemoved is set
 	// earlier, with the request, and lets the node refuse to start.
 	IsDecommissioned, MayBeRemoved bool

@@ -157,7 +157,7 @@ func (s *Switcher) RequestSwitch(c Call, targetID uint64) {
 	case target.IsDraining && target.IsReachable:
 		refuseCall(c, "node %d is drained", targetID)
 	case target.IsDegraded && target.IsReachable && !s.CanSucceed(targetID):
-		refuseCall(c, "node %d is degraded: its disk or network is much slower than those of its peers", targetID)
+		refuseCall(c, "node %d is degraded: its CPU, disk or network is much slower than those of its peers", targetID)
 	case s.isChangingTerm() && s.attempt.targetID != targetID:
 		refuseCall(c, "partition %d is switching to node %d", partition.Id, s.attempt.targetID)
 	default:

@@ -1,0 +1,69 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/base/env"
+)
+
+// The measurements behind these constants are in journal/starved-nodes.md.
+const (
+	// cpuSampleInterval covers more than two default periods of a CPU quota.
+	cpuSampleInterval = 250 * time.Millisecond
+	// minDeniedDivisor is the inverse of the least part of its time that a starved node waits for a CPU.
+	minDeniedDivisor = 3
+	// starvedFactor is the ratio to the median CPU delay above which a node is starved.
+	starvedFactor = 2
+	// maxStarvedDuration bounds cpuMonitor.holdDuration.
+	maxStarvedDuration = 10 * time.Minute
+)
+
+// cpuMonitor measures a node's CPU delay: how long it waits for a CPU per second that it runs.
+type cpuMonitor struct {
+	delays     latencyWindow
+	usage      env.CPUUsage
+	sampleTime time.Duration
+	// deniedCount is the number of consecutive samples in which the node lacked CPU time.
+	deniedCount int
+	// holdDuration is how long the node stays degraded after starvedTime, when it was last starved.
+	holdDuration, starvedTime time.Duration
+}
+
+// SampleCPU precedes each Tick. It calls getUsage if a sample is due.
+func (d *Detector) SampleCPU(getUsage func() env.CPUUsage, now time.Duration) {
+	if m := &d.monitor.cpu; now-m.sampleTime >= cpuSampleInterval {
+		m.addSample(getUsage(), now)
+	}
+}
+
+func (m *cpuMonitor) addSample(usage env.CPUUsage, now time.Duration) {
+	elapsedTime, runTime := now-m.sampleTime, usage.RunTime-m.usage.RunTime
+	// Threads also wait for each other, but a process is denied only CPU time that it has not used.
+	deniedTime := min(usage.WaitTime-m.usage.WaitTime, time.Duration(usage.CPUCount)*elapsedTime-runTime)
+	m.usage, m.sampleTime = usage, now
+	if runTime <= 0 {
+		m.delays, m.deniedCount = latencyWindow{}, 0
+		return
+	}
+	m.delays.addSample(max(time.Duration(float64(deniedTime)/runTime.Seconds()), 1), now)
+	if m.deniedCount++; minDeniedDivisor*deniedTime < max(elapsedTime, runTime+deniedTime) {
+		m.deniedCount = 0
+	}
+}
+
+// isStarved reports whether the node has lacked CPU time for a whole window, and far more than baseline.
+func (m *cpuMonitor) isStarved(baseline time.Duration) bool {
+	return baseline > 0 && m.deniedCount >= windowLength && m.delays.getLowest() > starvedFactor*baseline
+}
+
+// recordStarvation returns how long the node stays degraded. Without leaders it may need too little CPU
+// time to notice that it is still starved, so each recurrence doubles the duration.
+func (m *cpuMonitor) recordStarvation(now time.Duration) time.Duration {
+	if gap := now - m.starvedTime; m.holdDuration == 0 || gap > m.holdDuration+maxStarvedDuration {
+		m.holdDuration = recoveryDuration
+	} else if gap > m.holdDuration {
+		m.holdDuration = min(2*m.holdDuration, maxStarvedDuration)
+	}
+	m.starvedTime = now
+	return m.holdDuration
+}

@@ -1,0 +1,67 @@
+package liveness
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+)
+
+const starvationTickCount = 15
+
+// newCPUInput describes a one-core node. Its percentages are of the elapsed time.
+func newCPUInput(runPercent, waitPercent, peerDelay time.Duration) tickInput {
+	input := newFastInput()
+	input.cpu = env.CPUUsage{RunTime: PingInterval * runPercent / 100, WaitTime: PingInterval * waitPercent / 100}
+	for _, ping := range input.peerPings {
+		ping.CpuDelay = int64(peerDelay)
+	}
+	return input
+}
+
+func TestNodeIsStarvedOnlyRelativeToItsPeers(t *testing.T) {
+	const lowDelay = 100 * time.Millisecond
+	besideDegradedPeer := newCPUInput(25, 150, lowDelay)
+	besideDegradedPeer.peerPings[0].Degraded = true
+	withLateEchoes := newCPUInput(25, 150, 2*time.Second)
+	withLateEchoes.roundTrip = 75 * time.Millisecond
+	testCases := []struct {
+		name       string
+		input      tickInput
+		isDegraded bool
+	}{
+		{"quota", newCPUInput(25, 150, lowDelay), true},
+		{"all nodes alike", newCPUInput(25, 150, 2*time.Second), false},
+		{"all nodes alike, with late echoes", withLateEchoes, false},
+		{"threads wait for each other", newCPUInput(95, 300, lowDelay), false},
+		{"nearly idle", newCPUInput(1, 10, lowDelay), false},
+		{"peers without measurements", newCPUInput(25, 150, 0), false},
+		{"load taken from a degraded peer", besideDegradedPeer, false},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			nodes := newTrio()
+			nodes.runTicks(starvationTickCount, testCase.input)
+			reason := nodes.detector.GetDegradation()
+			if (reason != "") != testCase.isDegraded || strings.HasPrefix(reason, api.StarvedPrefix) != testCase.isDegraded {
+				t.Errorf("the degradation is %q, expected starvation: %t", reason, testCase.isDegraded)
+			}
+		})
+	}
+}
+
+func TestRecurringStarvationDoublesItsDuration(t *testing.T) {
+	nodes := newTrio()
+	for _, expected := range []time.Duration{recoveryDuration, 2 * recoveryDuration, 4 * recoveryDuration} {
+		nodes.runTicks(starvationTickCount, newCPUInput(25, 150, time.Millisecond))
+		startTime := nodes.now
+		for nodes.detector.Self.IsDegraded {
+			nodes.runTicks(1, newCPUInput(5, 0, time.Millisecond))
+		}
+		if actual := nodes.now - startTime; (actual - expected).Abs() > time.Second {
+			t.Errorf("the node stayed degraded for %v, expected %v", actual, expected)
+		}
+	}
+}
