@@ -31,6 +31,7 @@ type handoffCopy struct {
 }
 
 func (s *Switcher) queueCopy() {
+	s.attempt.loadPerByte = s.load.getRequestCount(s.config.Loop.Now()) / float64(s.attempt.uncopiedBytes+1)
 	s.enterPhase(phaseQueued)
 	s.scheduler.requestCopySlot(s)
 }

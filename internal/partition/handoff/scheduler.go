@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
@@ -18,6 +19,9 @@ const maxCopyCount = 4
 // uncopiedStepDivisor divides Config.StepBytes into a node's budget for the handoffs that
 // skip the copy phase. Their partitions are paused until all of them have been sent.
 const uncopiedStepDivisor = 4
+
+// maxRequestDelay is the queue delay, two full turns, above which a loop cannot keep up with its requests.
+const maxRequestDelay = 20 * time.Millisecond
 
 // Config describes the loop and the node around a Scheduler.
 type Config struct {
@@ -82,6 +86,10 @@ func (s *Scheduler) scheduleChunk() {
 		return
 	}
 	s.isChunkScheduled = true
+	if s.isShedding() {
+		s.config.Loop.Post(s.fillCopyWindows)
+		return
+	}
 	s.config.Loop.Schedule(eventloop.ClassBulk, func() {
 		s.isChunkScheduled = false
 		if index := slices.IndexFunc(s.running, (*Switcher).canCopyChunk); index >= 0 {
@@ -91,9 +99,28 @@ func (s *Scheduler) scheduleChunk() {
 	})
 }
 
-// requestCopySlot calls startCopy of requester, now or once another copy has ended.
+// isShedding reports whether the node gives up its leaders and cannot keep up with their requests.
+// Only finished handoffs then shorten its queue, so their copies precede the requests.
+func (s *Scheduler) isShedding() bool {
+	self := s.view[s.config.NodeID]
+	return self.IsDegraded || !self.AcceptsLeaders() && s.config.Loop.GetClassDelay(eventloop.ClassStarted) > maxRequestDelay
+}
+
+// fillCopyWindows exports at most copyWindowChunks chunks for each running copy.
+func (s *Scheduler) fillCopyWindows() {
+	s.isChunkScheduled = false
+	for _, running := range slices.Clone(s.running) {
+		for running.canCopyChunk() {
+			running.copyChunk()
+		}
+	}
+}
+
+// requestCopySlot calls startCopy of requester, now or once another copy has ended. The queue
+// is ordered by the load that a handoff removes from this node per copied byte.
 func (s *Scheduler) requestCopySlot(requester *Switcher) {
-	s.queued = append(s.queued, requester)
+	index := sort.Search(len(s.queued), func(index int) bool { return s.queued[index].attempt.loadPerByte < requester.attempt.loadPerByte })
+	s.queued = slices.Insert(s.queued, index, requester)
 	s.startQueuedCopies()
 }
 

@@ -66,6 +66,7 @@ type Switcher struct {
 	source       Source
 	replica      Replica
 	transactions Transactions
+	load         loadMeter
 	// attempt is the switch in progress, or nil.
 	attempt *switchAttempt
 }
@@ -78,6 +79,8 @@ type switchAttempt struct {
 	// uncopiedBytes is the size of the handoff at the last call of skipCopy, and reservedBytes
 	// its part of Scheduler.uncopiedBytes.
 	uncopiedBytes, reservedBytes int
+	// loadPerByte is the number of recent requests per uncopied byte, as of phaseQueued.
+	loadPerByte float64
 	// targetID is this node, except for purposeTransfer.
 	targetID  uint64
 	phase     switchPhase
@@ -139,6 +142,7 @@ func (s *Switcher) IsTarget(nodeID uint64) bool {
 
 // AdmitRequest reports whether a serving leader may execute request. Otherwise it must park it.
 func (s *Switcher) AdmitRequest(request *api.Request) bool {
+	s.load.recordRequest(s.config.Loop.Now())
 	return s.attempt == nil || s.admitDuringSwitch(request)
 }
 
