@@ -40,6 +40,7 @@ func (n *testNode) NewLoop() *eventloop.Loop {
 func (n *testNode) Go(job func())                          { n.jobs = append(n.jobs, job) }
 func (n *testNode) GetWallTime() int64                     { return 1 }
 func (n *testNode) GetRandom() uint64                      { return 1 }
+func (n *testNode) GetCPUUsage() env.CPUUsage              { return env.CPUUsage{} }
 func (n *testNode) GetDiskState() api.DiskState            { return api.DiskState_DISK_STATE_NORMAL }
 func (n *testNode) SetAddress(uint64, string)              {}
 func (n *testNode) GetSender(uint64, env.Class) env.Sender { return n }

@@ -57,7 +57,9 @@ func TestNodeJudgesItselfAgainstItsPeers(t *testing.T) {
 	const slow = 50 * time.Millisecond
 	slowDisk := func(input *tickInput) { input.progress.LogLatency = slow }
 	slowLinks := func(input *tickInput) { input.roundTrip = slow }
-	stall := func(input *tickInput) { input.progress = Progress{minStallDuration, minStallDuration} }
+	stall := func(input *tickInput) {
+		input.progress = Progress{LogLatency: minStallDuration, StallDuration: minStallDuration}
+	}
 	starvation := func(input *tickInput) { input.tickDelay = slow / 2 }
 	queueing := func(input *tickInput) { input.progress.QueueDelay = slow / 2 }
 	slowPeer := func(input *tickInput) {

@@ -159,6 +159,7 @@ func (d *Detector) sendPing(nodeID uint64, now time.Duration) {
 		Stalled: d.Self.IsStalled || d.Self.IsDiskFull(), Draining: d.Self.IsDraining, Degraded: d.Self.IsDegraded,
 		EchoDelay: int64(max(now-peer.receiveTime, 1)), MinRoundTrip: int64(peer.minRoundTrip),
 		LogLatency: int64(d.monitor.log.getHighest()), LinkLatency: int64(d.monitor.link.getHighest()),
+		CpuDelay: int64(d.monitor.cpu.delays.getHighest()),
 	}
 	if !d.Self.IsStalled {
 		ping.DiskState = d.Self.DiskState

@@ -102,8 +102,7 @@ func (s *Scheduler) scheduleChunk() {
 // isShedding reports whether the node gives up its leaders and cannot keep up with their requests.
 // Only finished handoffs then shorten its queue, so their copies precede the requests.
 func (s *Scheduler) isShedding() bool {
-	self := s.view[s.config.NodeID]
-	return self.IsDegraded || !self.AcceptsLeaders() && s.config.Loop.GetClassDelay(eventloop.ClassStarted) > maxRequestDelay
+	return !s.view[s.config.NodeID].IsPreferredLeader() && s.config.Loop.GetClassDelay(eventloop.ClassStarted) > maxRequestDelay
 }
 
 // fillCopyWindows exports at most copyWindowChunks chunks for each running copy.

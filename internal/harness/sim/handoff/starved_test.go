@@ -11,6 +11,10 @@ import (
 // quarterCoreCompetitorCount leaves a loop 25% of its core.
 const quarterCoreCompetitorCount = 3
 
+// maxStarvedDrainTime is that of the active storm, whose drain takes 0.8 s on a whole core. A commit
+// can wait for most of it; see docs/known-issues.md.
+const maxStarvedDrainTime = 4 * time.Second
+
 func startActiveStorm(script *sim.Script) *storm {
 	s := &storm{Script: script}
 	s.openTransactions()
@@ -26,11 +30,11 @@ func TestStarvedNodeDrainsWithAllTransactions(t *testing.T) {
 		s.GetMachine(1).CompetitorCount = quarterCoreCompetitorCount
 		s.startArrivals(stormCommitInterval, s.startCommit)
 		startTime := s.Now
-		s.RequireSuccess("drain", s.Admin.Drain(s.NewContext(), 1))
+		s.RequireMaxDuration("the drain", maxStarvedDrainTime, func() { s.RequireSuccess("drain", s.Admin.Drain(s.NewContext(), 1)) })
 		t.Logf("the drain took %v", s.Now-startTime)
 		s.commitRemaining()
 		t.Logf("the slowest commit took %v", s.maxCommitTime)
-		s.Require(s.maxCommitTime <= time.Second, "the slowest commit took %v, expected at most 1s", s.maxCommitTime)
+		s.Require(s.maxCommitTime <= maxStarvedDrainTime, "the slowest commit took %v, expected at most %v", s.maxCommitTime, maxStarvedDrainTime)
 	})
 }
 
@@ -41,7 +45,7 @@ func TestStarvedNodeShedsItsLeaders(t *testing.T) {
 		s.GetMachine(1).CompetitorCount = quarterCoreCompetitorCount
 		s.SleepFor(2 * time.Second)
 		requireDegradations(script, api.StarvedPrefix, "", "")
-		s.SleepFor(maxStormDrainTime)
+		s.SleepFor(maxStarvedDrainTime)
 		requireNoLeaders(script, 1)
 		s.commitRemaining()
 	})
