@@ -36,7 +36,9 @@
 // third voter gets it from the new leader, or from the old one if the old one's disk stalls or the
 // target stops acknowledging.
 //
-// The copy is bulk work. Up to four partitions of a node copy at once, and the oldest goes first.
+// The copy is bulk work, but precedes the requests on a node that gives up its leaders while they
+// queue for over 20 ms. The partitions with the most requests per copied byte start first.
+// Up to four partitions of a node copy at once, and the oldest goes first.
 // Contexts that begin or change meanwhile get up to half of the copy. They count in three classes:
 // those above 4 KiB, other new ones, and other old ones. A statement waits while 512 KiB of its
 // class await their export, which bounds the seal. The drain of a node gives each partition to the
