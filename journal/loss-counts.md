@@ -20,13 +20,13 @@ A client fixes each participant's count before the first commit request. Commits
 | A node of format version 3 | It ignores the new fields, and still gets the copy age. Records and queries have counts only once version 4 is active |
 | A gateway of format version 3 | It drops the token's counts together with their flag, so the transaction continues as one of that version |
 
-Start times before the loss still expire. That comparison can only yield `expired`, or refuse a commit that has no record.
+Start times before the loss still expire. That comparison can only yield `expired`, or refuse a commit that has no record. It is the expiry: a loss advances the partition's expiry timestamp to `LostBefore`.
 
 ## Cost
 
 Without a loss, a statement or commit has 3 more bytes, for the flag that distinguishes "all counts are 0" from an earlier client. No log entry grows, and no list is allocated. A gateway looks up one more route per participant. This was not timed.
 
-After a loss, a gateway's commit that adds such a partition takes two replication rounds instead of one, for good. A client that has not heard of the loss, and whose first copy went into a dead connection, gets an unknown outcome once. The age comparison let that commit succeed.
+After a loss, a gateway's commit that adds such a partition takes two replication rounds instead of one, for good. A client that has not heard of the loss, and whose first copy went into a dead connection, gets an unknown outcome once. The age comparison let that commit succeed. Seed 36 of `TestDroppedSplitSeeds` shows it if the last put uses the client from before the loss. Its error blamed the clock, but the run fails at the same instant with `PrecedesLoss` and the expiry check disabled, so the message now names the loss.
 
 ## Rejected
 
