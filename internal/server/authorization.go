@@ -52,6 +52,7 @@ func (s *Server) authorizeConnection(state *tls.ConnectionState, isPeer bool) er
 // authorizeRequest returns nil if the session's caller may send request, and otherwise the refusal.
 func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 	if err := c.caller.AuthorizeRequest(request); err != nil {
+		c.LeaveLoop()
 		name, _ := getRequestBody(request)
 		c.server.audit.RecordDenial(c.caller, c.limited.RemoteAddr().String(), name, err)
 		c.throttleDenials()
@@ -60,6 +61,7 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 		return refusal
 	}
 	if c.caller.Role.CanAdminister() && isAudited(request) {
+		c.LeaveLoop()
 		name, body := getRequestBody(request)
 		var parameters json.RawMessage
 		if body != nil && request.SizeVT() <= maxAuditedBodyBytes {

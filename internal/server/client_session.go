@@ -72,6 +72,7 @@ func (s *Server) newClientSession(conn *transport.Conn, limited *connlimit.Conn)
 // the handshake may precede the adoption of an identity by a cluster of format version 1.
 func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadIdentity bool) error {
 	defer conn.Close()
+	defer conn.LeaveLoop()
 	c := s.newClientSession(conn, limited)
 	conn.MeterSendBuffer(c.Charge)
 	limited.SetStallCheck(c.isStalled)
@@ -122,12 +123,14 @@ func isUserTransaction(request *api.Request) bool {
 // the node or the client itself is behind.
 func (c *clientSession) waitForCapacity() {
 	for c.isBehind() {
+		c.LeaveLoop()
 		time.Sleep(pausePollInterval)
 	}
 	s := c.server
 	if s.node.GetBacklog() <= maxBacklog {
 		return
 	}
+	c.LeaveLoop()
 	c.beginPause()
 	defer c.endPause()
 	s.backlogMutex.Lock()

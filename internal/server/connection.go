@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
@@ -56,7 +58,8 @@ func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
 	if err == nil {
 		err = s.watchConnection(limited, conn.GetTLSState())
 	}
-	if err != nil {
+	socket, socketErr := tcp.SyscallConn()
+	if err = cmp.Or(err, socketErr); err != nil {
 		limited.Close()
 		if !isDisconnect(err) {
 			s.audit.RecordDenial(&security.Caller{}, tcp.RemoteAddr().String(), connectionRequest, err)
@@ -64,18 +67,24 @@ func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
 		}
 		return
 	}
-	// A new goroutine leaves the handshake's large stack behind.
-	go func() {
+	context.AfterFunc(limited.Context, conn.Abort)
+	// The reader's coroutine leaves the handshake's large stack behind.
+	reader := s.runtime.selectPoller(conn).NewReader(socket)
+	if conn.GetClass() != env.ClassBulk {
+		conn.SetReadScheduler(reader)
+	}
+	reader.Start(func() {
 		defer limited.Close()
 		serve := func(conn *transport.Conn) error { return s.serveClient(conn, limited, hadIdentity) }
 		if conn.IsPeer() {
 			limited.Exempt()
 			serve = s.network.Serve
 		}
-		if err := serve(conn); !isDisconnect(err) {
+		err := serve(conn)
+		if conn.LeaveLoop(); !isDisconnect(err) {
 			s.warn("closed connection", "remote", tcp.RemoteAddr(), "peer", conn.GetRemote().NodeID, "error", err)
 		}
-	}()
+	})
 }
 
 func (s *Server) hasClusterIdentity() bool { return s.node.GetClusterRecord().GetIdentity() != "" }

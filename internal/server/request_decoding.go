@@ -91,6 +91,8 @@ func (c *clientSession) readFrame(received *receivedRequest) ([]byte, error) {
 // reserveMemory waits for byteCount bytes of account, and adds them to received.release. All
 // requests reserve from the pools in the same order, so they cannot deadlock.
 func (c *clientSession) reserveMemory(received *receivedRequest, account *quota.Account, byteCount int) error {
+	// A request that needs a reservation also takes too long for the loop to decode or answer.
+	c.LeaveLoop()
 	if c.waitForMemory(account, byteCount) != nil {
 		return net.ErrClosed
 	}

@@ -96,7 +96,8 @@ type Server struct {
 	conflicts chan error
 	refusal   atomic.Pointer[refusal]
 
-	// node and network may be used once isReady is set.
+	// node, runtime and network may be used once isReady is set.
+	runtime *systemRuntime
 	node    *node.Node
 	isReady atomic.Bool
 
@@ -203,16 +204,18 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 		return err
 	}
 	files.fatal = s.exitOnError
-	runtime := newRuntime(disk)
+	if s.runtime, err = newRuntime(disk, s.config.Node.LoopCount); err != nil {
+		return err
+	}
 	s.node, err = node.New(s.config.Node, nodeenv.Environment{
-		Runtime: runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger, InputLag: s.inputLag,
+		Runtime: s.runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger, InputLag: s.inputLag,
 		DiskEvidence: s.diskEvidence, ClearDiskEvidence: s.clearDiskEvidence,
 	})
 	if err != nil {
 		return err
 	}
 	s.network.Start(peerHandler{s.node, &s.successors})
-	runtime.start()
+	s.runtime.start()
 	s.isReady.Store(true)
 	go disk.reclaimSpace(s.node, store)
 	go s.renewOriginPeriodically()

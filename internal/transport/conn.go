@@ -6,7 +6,8 @@
 //
 // Sending never blocks and normally wakes no goroutine: Flush writes on the
 // caller's thread. All methods are safe for concurrent use, except that one
-// goroutine at a time may call Conn.Receive.
+// goroutine at a time may call Conn.Receive. After Conn.SetReadScheduler, Receive
+// returns on the thread of an event loop.
 package transport
 
 import (
@@ -103,6 +104,9 @@ func (c *Conn) Receive(message proto.Message) error {
 func (c *Conn) ReceiveFrame() (payload []byte, err error) {
 	if payload, err = c.reader.readFrame(); err != nil {
 		return nil, c.socket.explainError(err)
+	}
+	if len(payload) > maxInlineBytes {
+		c.LeaveLoop()
 	}
 	return payload, nil
 }

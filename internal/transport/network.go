@@ -145,6 +145,9 @@ func (n *Network) Serve(conn *Conn) error {
 		if err := conn.Receive(message); err != nil {
 			return err
 		}
+		if isFirst || message.GetRecoveryRelay() != nil || message.GetRecoveryReply() != nil {
+			conn.LeaveLoop()
+		}
 		if isFirst {
 			n.admitConnection(p, conn)
 		}

@@ -23,6 +23,9 @@ type socket struct {
 	// readBytes and writtenBytes count what the kernel has delivered and taken.
 	readBytes, writtenBytes atomic.Int64
 
+	// polling is nil unless a loop reads the socket. It belongs to the reader, but abort reads its scheduler.
+	polling *polledInput
+
 	mutex   sync.Mutex
 	backlog net.Buffers
 	// drained is set while a goroutine transmits the backlog, and closed after.
@@ -45,11 +48,15 @@ func newSocket(conn *net.TCPConn) (*socket, error) {
 }
 
 // Read blocks until data has arrived. It is not safe for concurrent use.
-func (s *socket) Read(data []byte) (int, error) {
+func (s *socket) Read(data []byte) (byteCount int, err error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	byteCount, err := s.readDirectly(data)
+	if s.polling != nil {
+		byteCount, err = s.readPolled(data)
+	} else {
+		byteCount, err = s.readDirectly(data)
+	}
 	s.readBytes.Add(int64(byteCount))
 	return byteCount, err
 }
@@ -139,8 +146,12 @@ func (s *socket) abort(cause error) {
 	}
 	s.backlog = nil
 	s.backlogBytes.Store(-1)
+	polling := s.polling
 	s.mutex.Unlock()
 	s.Conn.Close()
+	if polling != nil {
+		polling.scheduler.Interrupt()
+	}
 }
 
 // explainError replaces the error of a read that abort interrupted by its cause.

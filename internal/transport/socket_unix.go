@@ -23,11 +23,11 @@ type systemCall struct {
 	callback  func(descriptor uintptr) (isDone bool)
 }
 
-func (s *systemCalls) bindSocket(raw syscall.RawConn) {
+func (s *socket) bindSocket(raw syscall.RawConn) {
 	s.raw = raw
 	s.reading.callback = func(descriptor uintptr) bool {
 		s.reading.byteCount, s.reading.err = readNonblocking(descriptor, s.reading.data)
-		return !errors.Is(s.reading.err, syscall.EAGAIN)
+		return s.polling != nil || !errors.Is(s.reading.err, syscall.EAGAIN)
 	}
 	s.writing.callback = func(descriptor uintptr) bool {
 		s.writing.byteCount, s.writing.err = writeNonblocking(descriptor, s.writing.data)

@@ -1,8 +1,8 @@
 // Package eventloop runs callbacks and timers one at a time, and divides its time among
 // classes of work.
 //
-// A Loop has no goroutine or clock of its own. Run drives it in production and the simulator
-// calls RunTurn, so the code on a loop is the same in both.
+// A Loop has no goroutine or clock of its own. Package poller calls RunTurn in production and the
+// simulator does in tests, so the code on a loop is the same in both.
 //
 // # Scheduling
 //

@@ -2,9 +2,9 @@ package eventloop
 
 import (
 	"container/heap"
-	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +29,8 @@ type Loop struct {
 
 	mutex   sync.Mutex
 	inboxes [classCount]inbox
+	// backlog is the sum over inboxes. It changes only under the mutex.
+	backlog atomic.Int64
 
 	queues [classCount]runQueue
 	// now is the start of the turn, and callbackTime that of the running or next callback.
@@ -69,7 +71,7 @@ func (l *Loop) Post(callback func()) { l.Schedule(ClassUrgent, callback) }
 func (l *Loop) Schedule(class Class, callback func()) {
 	postTime := l.clock()
 	l.mutex.Lock()
-	wasIdle, target := l.sumBacklogs() == 0, &l.inboxes[class]
+	wasIdle, target := l.backlog.Add(1) == 1, &l.inboxes[class]
 	if target.backlog++; target.backlog == 1 {
 		target.oldestTime = postTime
 	}
@@ -81,18 +83,7 @@ func (l *Loop) Schedule(class Class, callback func()) {
 }
 
 // GetBacklog returns the number of posted callbacks whose turn has not ended.
-func (l *Loop) GetBacklog() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.sumBacklogs()
-}
-
-func (l *Loop) sumBacklogs() (backlog int) {
-	for class := range l.inboxes {
-		backlog += l.inboxes[class].backlog
-	}
-	return backlog
-}
+func (l *Loop) GetBacklog() int { return int(l.backlog.Load()) }
 
 // GetClassDelay returns the age of the oldest callback of class whose turn has not ended,
 // or 0 without one.
@@ -220,37 +211,15 @@ func (l *Loop) recordTurn(isBulk bool) (backlog int) {
 	for class := range l.queues {
 		queue, published := &l.queues[class], &l.inboxes[class]
 		published.backlog = queue.getLength() + len(published.callbacks)
+		backlog += published.backlog
 		if queue.getLength() > 0 {
 			published.oldestTime = queue.callbacks[queue.nextIndex].postTime
 		} else if published.backlog > 0 {
 			published.oldestTime = published.callbacks[0].postTime
 		}
 	}
-	return l.sumBacklogs()
-}
-
-// Run drives the loop in real time until ctx ends. wakeups has a buffer of one
-// and receives a non-blocking send from the loop's wake function.
-func (l *Loop) Run(ctx context.Context, wakeups <-chan struct{}) {
-	alarm := time.NewTimer(NoDeadline)
-	defer alarm.Stop()
-	alarmDeadline := NoDeadline
-	for ctx.Err() == nil {
-		deadline := l.RunTurn()
-		if deadline <= l.now {
-			continue
-		}
-		if deadline < alarmDeadline {
-			alarm.Reset(deadline - l.clock())
-			alarmDeadline = deadline
-		}
-		select {
-		case <-wakeups:
-		case <-alarm.C:
-			alarmDeadline = NoDeadline
-		case <-ctx.Done():
-		}
-	}
+	l.backlog.Store(int64(backlog))
+	return backlog
 }
 
 type timer struct {

@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -36,17 +35,5 @@ func TestBacklogIsDividedIntoTurns(t *testing.T) {
 		if deadline := loop.RunTurn(); deadline != expectedDeadline || loop.GetBacklog() != expectedBacklog {
 			t.Errorf("deadline is %d and backlog %d, expected %d and %d", deadline, loop.GetBacklog(), expectedDeadline, expectedBacklog)
 		}
-	}
-}
-
-func TestRunWakesForCallbacksAndTimers(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	startTime, wakeups := time.Now(), make(chan struct{}, 1)
-	loop := New(func() time.Duration { return time.Since(startTime) }, func() { wakeups <- struct{}{} })
-	loop.After(time.Hour, func() {})
-	go loop.Post(func() { loop.After(time.Millisecond, cancel) })
-	if loop.Run(ctx, wakeups); ctx.Err() != context.Canceled {
-		t.Errorf("the loop ended with %v, expected its timer to cancel it", ctx.Err())
 	}
 }
