@@ -166,7 +166,7 @@ func (c *testCluster) damageLastWrite(nodeID uint64, value string) {
 	content[offset] ^= 1
 	clear(content[(offset/blockBytes+1)*blockBytes:])
 	markers, err := filepath.Glob(filepath.Join(c.getDataDirectory(nodeID), "state", "wal-*.synced"))
-	for _, marker := range markers {
+	for _, marker := range append(markers, filepath.Join(filepath.Dir(segment), "TRAILER")) {
 		err = errors.Join(err, os.Remove(marker))
 	}
 	c.requireSuccess(errors.Join(err, os.WriteFile(segment, content, 0o600)))

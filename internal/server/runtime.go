@@ -62,3 +62,15 @@ func (r *systemRuntime) GetWallTime() int64 { return time.Now().UnixNano() }
 func (r *systemRuntime) GetRandom() uint64 { return rand.Uint64() }
 
 func (r *systemRuntime) GetDiskState() api.DiskState { return r.disk.getState() }
+
+// paceRuntimeMonitor counts the node as busy from about 100 log writes a second, where occupying a
+// processor begins to save wake-ups.
+func paceRuntimeMonitor(log env.Log) {
+	const minBusyBytes = 10 * 4096
+	position := log.GetPosition()
+	poller.PaceRuntimeMonitor(func() bool {
+		previous := position
+		position = log.GetPosition()
+		return position-previous >= minBusyBytes
+	})
+}

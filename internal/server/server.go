@@ -216,6 +216,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	}
 	s.network.Start(peerHandler{s.node, &s.successors})
 	s.runtime.start()
+	go paceRuntimeMonitor(s.log)
 	s.isReady.Store(true)
 	go disk.reclaimSpace(s.node, store)
 	go s.renewOriginPeriodically()

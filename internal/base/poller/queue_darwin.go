@@ -70,3 +70,8 @@ func (q *eventQueue) appendReadyKeys(keys []int32) (_ []int32, hasEvents bool) {
 	}
 	return keys, eventCount > 0
 }
+
+func (q *eventQueue) closeSources() error { return nil }
+
+// sleepOnProcessor releases the processor on macOS, which has no raw system calls.
+func sleepOnProcessor(duration time.Duration) { time.Sleep(duration) }

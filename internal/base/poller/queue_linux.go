@@ -74,3 +74,19 @@ func (q *eventQueue) appendReadyKeys(keys []int32) (_ []int32, hasEvents bool) {
 	}
 	return keys, eventCount > 0
 }
+
+func (q *eventQueue) closeSources() error {
+	return errors.Join(unix.Close(q.signalDescriptor), unix.Close(q.timerDescriptor))
+}
+
+// GetEventDescriptor returns an eventfd with which the kernel can signal w.
+func (w *Waiter) GetEventDescriptor() int { return w.queue.signalDescriptor }
+
+// sleepOnProcessor sleeps without releasing the caller's processor. The runtime's preemption
+// signal interrupts the system call, so it delays no garbage collection.
+func sleepOnProcessor(duration time.Duration) {
+	for endTime := time.Now().Add(duration); duration > 0; duration = time.Until(endTime) {
+		timeout := unix.NsecToTimespec(int64(duration))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,17 +36,37 @@ var errClosed = errors.New("log is closed")
 type logDirectory struct {
 	fileSystem vfs.FS
 	path       string
+	// direct is nil if groups are written through fileSystem.
+	direct *directWriter
 }
 
 // openSegment is a segment that can be written.
 type openSegment struct {
 	segment
 	file vfs.File
+	// directFile is set if direct is.
+	direct     *directWriter
+	directFile *os.File
+}
+
+// writeAtEnd makes a finished group durable after the segment's last one.
+func (s *openSegment) writeAtEnd(group []byte) error {
+	if s.direct == nil {
+		return writeDurably(s.file, group, s.endOffset)
+	}
+	return s.direct.writeDurably(s.directFile, group, s.endOffset)
+}
+
+func (s *openSegment) close() error {
+	if s.direct == nil {
+		return s.file.Close()
+	}
+	return errors.Join(s.file.Close(), s.directFile.Close())
 }
 
 // appendGroup makes a finished group durable at the end of the segment.
 func (s *openSegment) appendGroup(group []byte) error {
-	if err := writeDurably(s.file, group, s.endOffset); err != nil {
+	if err := s.writeAtEnd(group); err != nil {
 		return err
 	}
 	s.endOffset += len(group)
@@ -62,7 +83,7 @@ func (d logDirectory) createAndLock() (io.Closer, error) {
 	if err := d.fileSystem.MkdirAll(d.path, 0o755); err != nil {
 		return nil, err
 	}
-	parent := logDirectory{d.fileSystem, d.fileSystem.PathJoin(d.path, "..")}
+	parent := logDirectory{fileSystem: d.fileSystem, path: d.fileSystem.PathJoin(d.path, "..")}
 	if err := parent.sync(); err != nil {
 		return nil, err
 	}
@@ -169,7 +190,13 @@ func (d logDirectory) reopenSegment(description segment) (*openSegment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &openSegment{segment: description, file: file}, nil
+	opened := &openSegment{segment: description, file: file, direct: d.direct}
+	if d.direct != nil {
+		if opened.directFile, err = d.direct.openFile(d.getPath(description.sequence, segmentSuffix)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return opened, nil
 }
 
 // formatFile extends file to capacity bytes and writes a segment header. It

@@ -7,15 +7,19 @@
 // memory, and the freed segments are reused. On a disk under 4 GiB, that interval is 1/32 of the
 // disk, and a segment is a quarter of the interval instead of 32 MiB.
 //
+// On Linux a group is one asynchronous write with O_DIRECT and O_DSYNC. The writer waits for records
+// and completions in a poller.Waiter, so it usually runs on the thread of the loop that woke it. It
+// is a goroutine of its own because even io_submit can block on a stalled disk.
+//
 // # The end of the log
 //
 // A torn write and a write that was damaged after its sync look the same. Open refuses an invalid
 // group if one of these proves that it was synced:
 //
 //   - A later group, which is written only once its predecessor is durable.
-//   - The trailer, an empty group that is written after each sync and before the acknowledgements.
-//     The next group overwrites it. It outlasts a crash of the process at once, and a power loss
-//     once the log has been idle for 10 ms, when it is synced.
+//   - The trailer, an empty group. Its header is written to a file of its own after each sync and
+//     before the acknowledgements, so it outlasts a crash of the process at once. Once the log has
+//     been idle for 10 ms, it is synced at the end of the segment, where the next group overwrites it.
 //   - Options.SyncMarker, which advances every second, in Close, and before a write that extends a
 //     segment is acknowledged. It also outlasts damage to the whole end of a segment.
 //

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/base/poller"
 	"github.com/handoffdb/handoffdb/internal/disk/syncmarker"
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
@@ -53,6 +53,15 @@ type Options struct {
 	fileSystem       vfs.FS
 	segmentBytes     int
 	trailerSyncDelay time.Duration
+	waiter           writerWaiter
+}
+
+// writerWaiter is a *poller.Waiter, except in tests with a fake clock.
+type writerWaiter interface {
+	Signal()
+	SignalAfter(delay time.Duration)
+	WaitUntil(isDone func() bool)
+	Close() error
 }
 
 func (o Options) applyDefaults() Options {
@@ -83,21 +92,21 @@ type Log struct {
 	replayPosition uint64
 
 	// active, writeError and the trailer belong to the writer goroutine.
-	active     *openSegment
-	writeError error
-	trailer    []byte
-	hasTrailer bool
-	// idleTimer runs from the last sync of records, and calls requestTrailerSync.
-	idleTimer *time.Timer
+	active      *openSegment
+	writeError  error
+	trailer     []byte
+	hasTrailer  bool
+	trailerFile vfs.File
+	// trailerSyncTime is when an idle log syncs its trailer. It is zero if that is not needed.
+	trailerSyncTime time.Time
+	// waiter suspends the writer. It is signaled under the mutex, while isWriterWaiting is set.
+	waiter writerWaiter
 	// position is the end of the last durable group.
 	position atomic.Uint64
 
-	mutex sync.Mutex
-	// hasWork wakes the writer.
-	hasWork sync.Cond
-	pending pendingGroup
-	// isTrailerSyncDue is set by idleTimer.
-	isTrailerSyncDue bool
+	mutex           sync.Mutex
+	isWriterWaiting bool
+	pending         pendingGroup
 	// isClosed is set by Close and by a failed group.
 	isClosed bool
 	// fullSegments are the segments before the one with the latest durable
@@ -138,7 +147,7 @@ func Open(directory string, options Options) (*Log, error) {
 		nextSegment: make(chan *openSegment),
 		stop:        make(chan struct{}),
 	}
-	l.hasWork.L, l.extent.directory = &l.mutex, l.directory
+	l.extent.directory = l.directory
 	_, err := options.fileSystem.Stat(directory)
 	if options.MustExist && errors.Is(err, fs.ErrNotExist) {
 		return nil, wrapError("open "+directory, fmt.Errorf("%w: the directory does not exist", ErrIncomplete))
@@ -146,8 +155,20 @@ func Open(directory string, options Options) (*Log, error) {
 	if l.lock, err = l.directory.createAndLock(); err != nil {
 		return nil, wrapError("open "+directory, err)
 	}
+	if l.waiter = options.waiter; l.waiter == nil {
+		waiter, err := poller.NewWaiter()
+		if err != nil {
+			return nil, wrapError("open "+directory, errors.Join(err, l.lock.Close()))
+		}
+		if l.waiter = waiter; options.fileSystem == volume.FileSystem {
+			l.directory.direct = newDirectWriter(waiter)
+		}
+	}
 	if err := l.recoverSegments(); err != nil {
-		return nil, wrapError("open "+directory, errors.Join(err, l.lock.Close()))
+		return nil, wrapError("open "+directory, errors.Join(err, l.releaseResources()))
+	}
+	if l.trailerFile, err = l.directory.openTrailerFile(); err != nil {
+		return nil, wrapError("open "+directory, errors.Join(err, l.active.close(), l.releaseResources()))
 	}
 	l.syncedSequence = l.active.sequence
 	nextSequence, openedEnd := l.active.sequence+1, l.getSyncedEnd()
@@ -168,9 +189,9 @@ func (l *Log) Append(record []byte, done func()) {
 	if !l.isClosed {
 		l.pending.data = appendRecord(l.pending.data, record)
 		l.pending.callbacks = append(l.pending.callbacks, done)
+		l.wakeWriterLocked()
 	}
 	l.mutex.Unlock()
-	l.hasWork.Signal()
 }
 
 // GetPosition implements env.Log. Positions include the padding of each sync to
@@ -194,22 +215,47 @@ func (l *Log) Close() error {
 	if l.writeError == nil {
 		l.writeError = l.advanceMarker()
 	}
-	return errors.Join(l.writeError, l.active.file.Close(), l.lock.Close())
+	return errors.Join(l.writeError, l.active.close(), l.releaseResources())
+}
+
+func (l *Log) releaseResources() (err error) {
+	if l.trailerFile != nil {
+		err = l.trailerFile.Close()
+	}
+	if l.directory.direct != nil {
+		err = errors.Join(err, l.directory.direct.close())
+	}
+	return errors.Join(err, l.waiter.Close(), l.lock.Close())
 }
 
 func (l *Log) markClosed() {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.isClosed = true
-	l.mutex.Unlock()
-	l.hasWork.Signal()
+	l.wakeWriterLocked()
+}
+
+func (l *Log) wakeWriterLocked() {
+	if l.isWriterWaiting {
+		l.isWriterWaiting = false
+		l.waiter.Signal()
+	}
+}
+
+// checkForWork reports whether the writer has work, and otherwise requests a signal.
+func (l *Log) checkForWork() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isWriterWaiting = len(l.pending.callbacks) == 0 && !l.isClosed && (l.trailerSyncTime.IsZero() || time.Until(l.trailerSyncTime) > 0)
+	return !l.isWriterWaiting
 }
 
 // runWriter commits groups until the log is closed or a write fails.
 func (l *Log) runWriter() {
-	l.idleTimer = time.AfterFunc(math.MaxInt64, l.requestTrailerSync)
-	defer l.idleTimer.Stop()
+	checkForWork := l.checkForWork
 	var group pendingGroup
 	for {
+		l.waiter.WaitUntil(checkForWork)
 		var isClosed bool
 		switch group, isClosed = l.exchangeGroup(group); {
 		case len(group.callbacks) > 0:
@@ -219,8 +265,7 @@ func (l *Log) runWriter() {
 		case isClosed:
 			return
 		default:
-			// Only this goroutine syncs the file, since the kernel reports a failed write to one caller.
-			l.writeError = l.active.file.SyncData()
+			l.trailerSyncTime, l.writeError = time.Time{}, l.syncTrailer()
 		}
 		if l.writeError != nil {
 			l.markClosed()
@@ -235,7 +280,7 @@ func (l *Log) runWriter() {
 	}
 }
 
-// exchangeGroup waits for records and returns them, leaving the buffers of
+// exchangeGroup returns the pending records, leaving the buffers of
 // previous for the next ones. The group is empty once the log is closed, or if the trailer's sync is due.
 func (l *Log) exchangeGroup(previous pendingGroup) (group pendingGroup, isClosed bool) {
 	if cap(previous.data) > maxRetainedBufferBytes {
@@ -246,12 +291,7 @@ func (l *Log) exchangeGroup(previous pendingGroup) (group pendingGroup, isClosed
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for len(l.pending.callbacks) == 0 && !l.isClosed && !l.isTrailerSyncDue {
-		l.hasWork.Wait()
-	}
-	group, l.pending, l.isTrailerSyncDue = l.pending, empty, false
-	// A slow sync must not count as idle time.
-	l.idleTimer.Stop()
+	group, l.pending = l.pending, empty
 	return group, l.isClosed
 }
 
@@ -266,7 +306,7 @@ func (l *Log) writeGroup(group []byte) ([]byte, error) {
 			if l.hasTrailer {
 				l.trailer[groupHeaderBytes] = continuationFlag
 				if err := previous.appendGroup(l.trailer); err != nil {
-					return nil, errors.Join(err, next.file.Close())
+					return nil, errors.Join(err, next.close())
 				}
 			}
 			l.active, next.endPosition = next, previous.endPosition
@@ -286,5 +326,5 @@ func (l *Log) writeGroup(group []byte) ([]byte, error) {
 	l.mutex.Lock()
 	l.fullSegments, l.syncedSequence = append(l.fullSegments, previous.segment), active.sequence
 	l.mutex.Unlock()
-	return group, previous.file.Close()
+	return group, previous.close()
 }

@@ -163,9 +163,9 @@ func TestTruncateBoundsFilesAndHidesRecycledRecords(t *testing.T) {
 		if index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".extent") }); index >= 0 {
 			names = slices.Delete(names, index, index+1)
 		}
-		// The others are the lock, the active segment and the next one.
-		if err != nil || len(names) > maxSpareCount+3 {
-			t.Fatalf("directory holds %q (error %v), expected at most %d files", names, err, maxSpareCount+3)
+		// The others are the lock, the trailer file, the active segment and the next one.
+		if err != nil || len(names) > maxSpareCount+4 {
+			t.Fatalf("directory holds %q (error %v), expected at most %d files", names, err, maxSpareCount+4)
 		}
 	}
 	expected = append(expected, appendSegments(log, 3)...)
@@ -178,7 +178,7 @@ func TestFailedGroupIsFatalAndNeverAcknowledged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var failsNext atomic.Bool
 			memory := vfs.NewMem()
-			firstSegmentPath := logDirectory{memory, testDirectory}.getPath(firstSequence, segmentSuffix)
+			firstSegmentPath := logDirectory{fileSystem: memory, path: testDirectory}.getPath(firstSequence, segmentSuffix)
 			options := getTestOptions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind == kind && operation.Path == firstSegmentPath && failsNext.Swap(false) {
 					return errorfs.ErrInjected

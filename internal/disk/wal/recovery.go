@@ -64,7 +64,7 @@ func (l *Log) recoverSegments() error {
 		return err
 	}
 	if err := l.sealRecoveredGroups(parsed.lastGroup); err != nil {
-		return errors.Join(err, l.active.file.Close())
+		return errors.Join(err, l.active.close())
 	}
 	return nil
 }

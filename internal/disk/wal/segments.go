@@ -54,7 +54,7 @@ func (l *Log) prepareSegments(sequence uint64) {
 		select {
 		case l.nextSegment <- next:
 		case <-l.stop:
-			_ = next.file.Close() // holds no records
+			_ = next.close() // holds no records
 			return
 		}
 	}
@@ -80,7 +80,7 @@ func (l *Log) prepareWhenSpaceIsFree(sequence uint64) (next *openSegment, err er
 		return nil, err
 	}
 	if err := l.changeExtent(func(e *extent) { e.last = sequence }); err != nil {
-		return nil, errors.Join(err, next.file.Close())
+		return nil, errors.Join(err, next.close())
 	}
 	return next, nil
 }

@@ -18,8 +18,9 @@ const (
 // recordSync precedes the acknowledgements of the last group. Beyond the segment's prepared capacity,
 // a truncation removes the trailer and leaves a valid file size, so only the marker can show it.
 func (l *Log) recordSync() error {
-	l.idleTimer.Reset(l.options.trailerSyncDelay)
-	if err := l.writeTrailer(); err != nil || l.active.endOffset <= l.active.preparedCapacity {
+	l.trailerSyncTime = time.Now().Add(l.options.trailerSyncDelay)
+	l.waiter.SignalAfter(l.options.trailerSyncDelay)
+	if err := l.writeTrailerFile(); err != nil || l.active.endOffset <= l.active.preparedCapacity {
 		return err
 	}
 	return l.advanceMarker()
@@ -29,19 +30,6 @@ func (l *Log) advanceMarker() error {
 	l.markerMutex.Lock()
 	defer l.markerMutex.Unlock()
 	return l.options.SyncMarker.Advance(l.getSyncedEnd())
-}
-
-func (l *Log) writeTrailer() error {
-	l.trailer, l.hasTrailer = finishGroup(startGroup(l.trailer), l.active.salt, l.active.endPosition), true
-	_, err := l.active.file.WriteAt(l.trailer, int64(l.active.endOffset))
-	return err
-}
-
-func (l *Log) requestTrailerSync() {
-	l.mutex.Lock()
-	l.isTrailerSyncDue = true
-	l.mutex.Unlock()
-	l.hasWork.Signal()
 }
 
 func (l *Log) getSyncedEnd() syncmarker.Position {
@@ -67,8 +55,12 @@ func (l *Log) updateMarker(openedEnd syncmarker.Position) {
 	}
 }
 
-// checkSyncedEnd refuses a log that has lost synced bytes at its end.
+// checkSyncedEnd refuses a log that has lost synced bytes at its end. It also applies the trailer file to parsed.tail.
 func (l *Log) checkSyncedEnd(parsed *parser) error {
+	trailer, err := l.directory.readTrailerFile()
+	if err != nil {
+		return err
+	}
 	synced := l.options.SyncMarker.GetPosition()
 	for _, s := range parsed.segments {
 		path := l.directory.getPath(s.sequence, segmentSuffix)
@@ -76,9 +68,17 @@ func (l *Log) checkSyncedEnd(parsed *parser) error {
 		if s.capacity < s.preparedCapacity && l.options.MustExist {
 			return &CorruptionError{Path: path, Offset: s.capacity, Reason: fmt.Sprintf("the file is truncated, expected at least %d bytes", s.preparedCapacity)}
 		}
-		if s.sequence == synced.FileNumber && parsed.endPosition < synced.Offset {
+		header, hasTrailer := decodeGroupHeader(trailer, s.salt)
+		if hasTrailer && header.position == parsed.endPosition && parsed.tail.State == TailUnterminated {
+			parsed.tail.State = TailClean
+		}
+		syncedPosition := header.position
+		if s.sequence == synced.FileNumber {
+			syncedPosition = max(syncedPosition, synced.Offset)
+		}
+		if parsed.endPosition < syncedPosition {
 			return &CorruptionError{Path: path, Offset: s.endOffset, Reason: fmt.Sprintf(
-				"the file is damaged or outdated: the log ends at position %d, but was synced up to %d", parsed.endPosition, synced.Offset)}
+				"the file is damaged or outdated: the log ends at position %d, but was synced up to %d", parsed.endPosition, syncedPosition)}
 		}
 	}
 	if parsed.endPosition < synced.Offset {

@@ -18,7 +18,13 @@ import (
 func cloneAfterKill(t *testing.T, source logDirectory) logDirectory {
 	data, err := source.readFile(source.getPath(firstSequence, segmentSuffix), nil)
 	require.NoError(t, err)
-	return newTestDirectory(t, [][]byte{data})
+	trailer, err := source.readTrailerFile()
+	require.NoError(t, err)
+	clone := newTestDirectory(t, [][]byte{data})
+	file, err := clone.openTrailerFile()
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(writeDurably(file, trailer, 0), file.Close()))
+	return clone
 }
 
 func TestDamageInLastAcknowledgedGroupAfterKillIsCorruption(t *testing.T) {
@@ -71,7 +77,7 @@ func TestZeroedEndAfterPowerLossIsCorruption(t *testing.T) {
 		return loadTestMarker(t, memory.CrashClone(vfs.CrashCloneCfg{})).GetPosition().Offset == log.GetPosition()
 	}, time.Minute, 10*time.Millisecond)
 
-	crashed := logDirectory{memory.CrashClone(vfs.CrashCloneCfg{}), testDirectory}
+	crashed := logDirectory{fileSystem: memory.CrashClone(vfs.CrashCloneCfg{}), path: testDirectory}
 	overwriteSegment(t, crashed, firstSequence, groupOffset, zeros[:2*blockBytes])
 	options.fileSystem, options.SyncMarker = crashed.fileSystem, loadTestMarker(t, crashed.fileSystem)
 	_, err := Open(testDirectory, options)

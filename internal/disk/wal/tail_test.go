@@ -14,7 +14,7 @@ import (
 )
 
 func cloneAfterPowerLoss(memory *vfs.MemFS) logDirectory {
-	return logDirectory{memory.CrashClone(vfs.CrashCloneCfg{}), testDirectory}
+	return logDirectory{fileSystem: memory.CrashClone(vfs.CrashCloneCfg{}), path: testDirectory}
 }
 
 func flipBit(t *testing.T, directory logDirectory, sequence uint64, offset int) {
@@ -46,7 +46,7 @@ func openWithoutTrailerSync(t *testing.T) (*Log, *vfs.MemFS) {
 func TestDamageToIdleLogAfterPowerLossIsCorruption(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := vfs.NewCrashableMem()
-		log, _ := openLog(t, testDirectory, getTestOptions(memory))
+		log, _ := openLog(t, testDirectory, getFakeClockOptions(memory))
 		defer closeLog(t, log)
 		groupOffset := blockBytes + int(log.GetPosition())
 		appendAndWait(log, makeRecord(1, 100))
@@ -61,7 +61,7 @@ func TestTrailerIsSyncedOncePerIdlePeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const appendCount = 3
 		var syncCount atomic.Int64
-		log, _ := openLog(t, testDirectory, getTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		log, _ := openLog(t, testDirectory, getFakeClockOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSyncData {
 				syncCount.Add(1)
 			}

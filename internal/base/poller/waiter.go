@@ -1,0 +1,49 @@
+package poller
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+)
+
+// Waiter suspends one goroutine like a condition variable, but its Signal wakes no further thread.
+type Waiter struct {
+	queue *eventQueue
+	file  *os.File
+	raw   syscall.RawConn
+	// isDone is the argument of checkQueue, which is bound once to spare an allocation.
+	isDone     func() bool
+	checkQueue func(uintptr) bool
+}
+
+// NewWaiter returns a Waiter, which must be closed.
+func NewWaiter() (*Waiter, error) {
+	queue, err := newEventQueue()
+	if err != nil {
+		return nil, fmt.Errorf("create an event queue: %w", err)
+	}
+	w := &Waiter{queue: queue}
+	w.checkQueue = func(uintptr) bool {
+		queue.appendReadyKeys(nil)
+		return w.isDone()
+	}
+	w.file, w.raw, err = registerDescriptor(queue.descriptor, "event queue")
+	return w, err
+}
+
+// Signal makes WaitUntil call isDone again. Any goroutine may call it before Close.
+func (w *Waiter) Signal() { w.queue.signal() }
+
+// SignalAfter is a Signal after delay, which must be positive. It replaces the previous one.
+func (w *Waiter) SignalAfter(delay time.Duration) { w.queue.setTimer(delay) }
+
+// WaitUntil calls isDone at once and after each signal, until it returns true.
+func (w *Waiter) WaitUntil(isDone func() bool) {
+	w.isDone = isDone
+	requireSuccess("wait for a signal", w.raw.Read(w.checkQueue))
+}
+
+// Close releases the descriptors.
+func (w *Waiter) Close() error { return errors.Join(w.file.Close(), w.queue.closeSources()) }
