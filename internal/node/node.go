@@ -21,6 +21,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/cluster/preference"
 	"github.com/handoffdb/handoffdb/internal/partition"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -69,6 +70,7 @@ type Node struct {
 
 	// The remaining fields belong to the control loop.
 	detector        *liveness.Detector
+	ranker          *preference.Ranker
 	view            liveness.View
 	gossip          gossip
 	purgeAggregator *purge.Aggregator
@@ -118,6 +120,7 @@ func New(config Config, environment nodeenv.Environment) (*Node, error) {
 	n.publishClusterTag()
 	n.isDrained = storage.LoadDraining(n.Engine)
 	n.detector = liveness.NewDetector(n.id, n.Runtime.GetRandom()|1, config.Settings.DeadTimeout, n.sendPing)
+	n.ranker = preference.NewRanker(n.directory)
 	n.loop.Post(n.tick)
 	n.startPurgeAggregator()
 	return n, nil
@@ -151,6 +154,7 @@ func (n *Node) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage)
 		}
 		switch body := message.Body.(type) {
 		case *peerpb.PeerMessage_Ping:
+			n.ranker.RecordUnreachable(fromNodeID, body.Ping.UnreachableIds)
 			if n.detector.HandlePing(fromNodeID, body.Ping, n.loop.Now()) {
 				n.publishView()
 			}
@@ -228,7 +232,8 @@ func (n *Node) announceDrain() {
 }
 
 func (n *Node) publishView() {
-	if view, isChanged := n.detector.UpdateView(n.loop.Now()); isChanged {
+	observed, _ := n.detector.UpdateView(n.loop.Now())
+	if view, isChanged := n.ranker.RankView(observed, n.loop.Now()); isChanged {
 		n.logViewChange(view)
 		// The gossip neighbours depend on the view.
 		n.view, n.monitoredVersions = view, [2]uint64{}
@@ -271,6 +276,9 @@ func (n *Node) updateMonitoredPeers() {
 func (n *Node) sendPing(nodeID uint64, ping *peerpb.Ping) {
 	ping.DirectoryVersion, ping.DirectoryDigest = n.directory.GetVersion()
 	ping.LacksIdentity = n.lacksIdentity()
+	if n.ranker.HasPreference() {
+		ping.UnreachableIds = n.listUnreachablePeers()
+	}
 	n.sendToPeer(nodeID, env.ClassControl, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Ping{Ping: ping}})
 }
 

@@ -21,6 +21,10 @@ type Peer struct {
 	// IsDisconnected is set if the peer's connection has closed since its last ping, or none
 	// has arrived for the dead timeout. Unlike the fields above, delayed pings do not affect it.
 	IsDisconnected bool
+	// LeaderRank is lower in a more preferred region, and AttractsLeaders makes leaders with a
+	// higher rank move to the peer. Package preference sets both.
+	LeaderRank      int
+	AttractsLeaders bool
 }
 
 // IsProcessConnected reports whether the peer's process with incarnation can still send messages, however late.

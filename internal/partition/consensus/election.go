@@ -134,16 +134,11 @@ func (e *Election) handleTimer(deadline time.Duration, campaign func()) {
 func (e *Election) drawDelay(electorate Electorate) time.Duration {
 	g, log, view := e.group, e.group.log, electorate.View
 	self, voters := g.nodeID, electorate.Partition.Voters
-	// The order rotates with the partition, so a failed node's leaders spread out.
 	candidates, step := voters, firstRankDelay
 	if log.Term > 1 {
 		candidates, step = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id != self && !electorate.isRival(self, id) }), rankDelay
 	}
-	rank := 0
-	for candidates[(g.partitionID+uint64(rank))%uint64(len(candidates))] != self {
-		rank++
-	}
-	delay := time.Duration(rank) * step
+	delay := time.Duration(electorate.rankCandidate(g.partitionID, self, candidates)) * step
 	if e.isPreferred && log.Term == 1 {
 		delay = 0
 	}

@@ -59,6 +59,8 @@ type Scheduler struct {
 	// leaderCounts is the result of Config.CountLeaders at leaderCountTime, plus the successors chosen since.
 	leaderCounts    map[uint64]int
 	leaderCountTime time.Duration
+	// returnTime is the earliest time of the next switch to a preferred region.
+	returnTime time.Duration
 }
 
 // NewScheduler returns the scheduler of config.Loop.

@@ -12,7 +12,7 @@ func (s *Switcher) chooseSuccessor() (nodeID uint64) {
 	if len(targets) == 0 {
 		return 0
 	}
-	return s.scheduler.chooseLeastLoaded(targets)
+	return s.scheduler.chooseLeastLoaded(s.scheduler.selectBestRanked(targets))
 }
 
 // chooseLeastLoaded returns the one of targets that leads the fewest of the loop's partitions, and

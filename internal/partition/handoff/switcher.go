@@ -162,6 +162,8 @@ func (s *Switcher) RequestSwitch(c Call, targetID uint64) {
 		refuseCall(c, "node %d is drained", targetID)
 	case target.IsDegraded && target.IsReachable && !s.CanSucceed(targetID):
 		refuseCall(c, "node %d is degraded: its CPU, disk or network is much slower than those of its peers", targetID)
+	case len(s.listPreferredReplicas(targetID)) > 0:
+		refuseCall(c, "the policy's leader regions prefer nodes %v to node %d", s.listPreferredReplicas(targetID), targetID)
 	case s.isChangingTerm() && s.attempt.targetID != targetID:
 		refuseCall(c, "partition %d is switching to node %d", partition.Id, s.attempt.targetID)
 	default:
@@ -170,11 +172,11 @@ func (s *Switcher) RequestSwitch(c Call, targetID uint64) {
 	}
 }
 
-// SwitchIfDraining moves leadership off a node that is drained, stalled or degraded,
-// and reports whether it has yet to move.
+// SwitchIfDraining moves leadership off a node that is drained, stalled, degraded or in a less preferred
+// region, and reports whether it has yet to move.
 func (s *Switcher) SwitchIfDraining() (isPending bool) {
 	if s.scheduler.view[s.config.NodeID].IsPreferredLeader() {
-		return false
+		return s.switchToPreferredRegion()
 	}
 	s.SwitchToOtherVoter()
 	return true
