@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	fmt "fmt"
 	"slices"
 )
 
@@ -99,3 +100,11 @@ func (d *Descriptor) HasMajorityAfterRemoval(removedID uint64, isCounted func(no
 
 // GetKeySuccessor returns the smallest key above key.
 func GetKeySuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
+
+// FormatPartitionName returns the name of a partition in a sentence.
+func FormatPartitionName(partitionID uint64) string {
+	if partitionID == MetadataPartitionID {
+		return "the metadata partition"
+	}
+	return fmt.Sprintf("partition %d", partitionID)
+}

@@ -23,9 +23,17 @@ func newNodeListCommand() *cobra.Command {
 					return err
 				}
 				identity := cluster.GetClusterIdentity()
-				return printResult(command, map[string]any{"nodes": overview.Nodes, "cluster_identity": identity}, func(output io.Writer) {
+				result := map[string]any{
+					"nodes": overview.Nodes, "cluster_identity": identity,
+					"policy": admin.SummarizePolicy(overview.Policy), "policy_violations": overview.Violations,
+				}
+				return printResult(command, result, func(output io.Writer) {
 					if printNodeTable(output, overview.Nodes); identity != "" {
 						fmt.Fprintf(output, "Cluster identity: %s\n", identity)
+					}
+					printPolicy(output, overview.Policy)
+					for _, violation := range overview.Violations {
+						fmt.Fprintf(output, "Policy violation: %s\n", violation.Message)
 					}
 				})
 			})
@@ -34,10 +42,10 @@ func newNodeListCommand() *cobra.Command {
 }
 
 func printNodeTable(output io.Writer, summaries []admin.NodeSummary) {
-	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tLEADERS\tREPLICAS\tRECOVERING\tTRANSACTIONS\tMETADATA\tFORMAT\tDETAIL")
+	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tLEADERS\tREPLICAS\tRECOVERING\tTRANSACTIONS\tMETADATA\tFORMAT\tBUILD\tDETAIL")
 	for _, s := range summaries {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%d of %d\t%s\n",
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%d of %d\t%s\t%s\n",
 			s.ID, s.Address, s.Zone, s.State, s.LeaderCount, s.ReplicaCount, s.RecoveringCount, s.OpenTransactions,
-			s.MetadataState, s.FormatVersion, s.MaxFormatVersion, s.Detail)
+			s.MetadataState, s.FormatVersion, s.MaxFormatVersion, s.BuildVersion, s.Detail)
 	}
 }

@@ -15,6 +15,9 @@ type NodeSummary struct {
 	ID      uint64 `json:"id"`
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
+	Region  string `json:"region,omitempty"`
+	// BuildVersion is empty for a build without format version 4.
+	BuildVersion string `json:"build_version,omitempty"`
 	// State is up, draining, drained, waiting (for its cluster, without data) or unreachable.
 	State        string `json:"state"`
 	LeaderCount  int    `json:"leader_count"`
@@ -30,6 +33,8 @@ type NodeSummary struct {
 	IsDiskFull       bool   `json:"disk_full,omitempty"`
 	IsStalled        bool   `json:"stalled,omitempty"`
 	IsDegraded       bool   `json:"degraded,omitempty"`
+	// IsInZoneOutage is set if the node is unreachable with most of its zone or region.
+	IsInZoneOutage bool `json:"zone_outage,omitempty"`
 	// Detail says why the node is unreachable or degraded, or what its recovering replicas wait for.
 	Detail string `json:"detail,omitempty"`
 	// Status is the node's answer, or nil.
@@ -38,7 +43,10 @@ type NodeSummary struct {
 
 // summarizeNode leaves LeaderCount to the caller. status is nil exactly if err is not.
 func summarizeNode(node *api.NodeInfo, status *api.NodeStatus, err error) NodeSummary {
-	summary := NodeSummary{ID: node.Id, Address: node.Address, Zone: node.Zone, State: "up", Status: status}
+	summary := NodeSummary{
+		ID: node.Id, Address: node.Address, Zone: node.Zone, Region: api.GetRegion(node.Zone), BuildVersion: status.GetBuildVersion(),
+		State: "up", Status: status,
+	}
 	switch {
 	case err != nil:
 		summary.State, summary.Detail = "unreachable", err.Error()

@@ -27,6 +27,9 @@ type Overview struct {
 	// Partitions holds the user partitions in key order. They cover the key space.
 	Partitions []PartitionSummary
 	Metadata   PartitionSummary
+	// Policy is nil for the default.
+	Policy     *api.ClusterPolicy
+	Violations []ViolationSummary
 	// ContendedKeys has the longest total wait first. It is empty unless the query has a DiagnosticsLimit.
 	ContendedKeys []*api.ContendedKey
 }
@@ -197,6 +200,8 @@ func (s *Survey) buildOverview(nodes []*api.NodeInfo, leaders map[uint64]*api.Re
 		overview.ContendedKeys = append(overview.ContendedKeys, s.diagnostics[node.Id].GetContendedKeys()...)
 	}
 	overview.ContendedKeys = api.MergeContendedKeys(overview.ContendedKeys, len(overview.ContendedKeys))
+	overview.Policy = s.getPolicy()
+	overview.addViolations(nodes)
 	return overview
 }
 

@@ -341,7 +341,7 @@ func checkDecommission(state State, nodeID uint64) error {
 			continue
 		}
 		if part.isGrowing() && part.HasVoter(nodeID) {
-			return fmt.Errorf("%s has fewer than %d replicas, so none can move; add nodes first", part.formatName(), api.ReplicaCount)
+			return fmt.Errorf("%s has fewer than %d replicas, so none can move; add nodes first", api.FormatPartitionName(part.Id), api.ReplicaCount)
 		}
 		replicas := part.replicas
 		for _, from := range part.replicas {
@@ -356,21 +356,14 @@ func checkDecommission(state State, nodeID uint64) error {
 			to := p.selectDestination(part, others)
 			if to == nil {
 				return fmt.Errorf("its replica of %s has nowhere to go: every other node has a replica already, or is unreachable, drained, out of disk space or decommissioning; add a node first",
-					part.formatName())
+					api.FormatPartitionName(part.Id))
 			}
 			if p.getCost(part, to, others) > p.getCost(part, from, others) {
 				return fmt.Errorf("its replica of %s has nowhere to go but zone %q, which would violate the placement policy; add a node in zone %q first",
-					part.formatName(), to.Zone, from.Zone)
+					api.FormatPartitionName(part.Id), to.Zone, from.Zone)
 			}
 			replicas = append(others, to)
 		}
 	}
 	return nil
-}
-
-func (p *partition) formatName() string {
-	if p.isMetadata() {
-		return "the metadata partition"
-	}
-	return fmt.Sprintf("partition %d", p.Id)
 }
