@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
@@ -176,6 +177,7 @@ func (c *clientSession) Send(message proto.Message) {
 	}
 	if status := response.NodeStatus; status != nil {
 		status.CpuNanoseconds, status.ResidentBytes = getCPUTime().Nanoseconds(), getResidentBytes()
+		status.BuildVersion = format.GetBuildVersion()
 		status.CacheBytes = uint64(c.server.store.GetCacheBytes())
 		status.WrittenBytes = c.server.log.GetPosition() + c.server.store.GetWrittenBytes()
 		status.PeerRefusals = c.server.gate.listRefusals()
