@@ -15,6 +15,8 @@ import (
 // statusTimeout bounds the status query after a commit has timed out.
 const statusTimeout = 5 * time.Second
 
+var errAlreadyPaid = errors.New("the order is already paid")
+
 // store runs the workload on HandoffDB.
 type store struct {
 	// clients is indexed by Request.ClientIndex. The first also loads and scans.
@@ -90,7 +92,7 @@ func ExecuteStatements(ctx context.Context, txn *client.Txn, request workload.Re
 		return err
 	}
 	if values[0].Found {
-		return fmt.Errorf("ledger key %q exists", request.Ledger.Key)
+		return fmt.Errorf("%w: ledger key %q exists", errAlreadyPaid, request.Ledger.Key)
 	}
 	for index, key := range keys[1:] {
 		value, err := workload.AdjustBalance(values[index+1].Value, deltas[index])

@@ -27,8 +27,10 @@ type Mesh struct {
 	nodeIDs []uint64
 	proxies map[link]*proxy
 	delays  *delays
-	cancel  context.CancelFunc
-	tasks   sync.WaitGroup
+	// ctx ends with Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
 }
 
 // Start runs proxies to the nodes at addresses, which are keyed by node ID.
@@ -39,22 +41,28 @@ func Start(addresses map[uint64]string) (*Mesh, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	nodeIDs := slices.Sorted(maps.Keys(addresses))
-	mesh := &Mesh{nodeIDs: nodeIDs, proxies: map[link]*proxy{}, delays: newDelays(timer, nodeIDs), cancel: cancel}
+	mesh := &Mesh{nodeIDs: nodeIDs, proxies: map[link]*proxy{}, delays: newDelays(timer, nodeIDs), ctx: ctx, cancel: cancel}
 	mesh.tasks.Go(timer.serveWaiters)
 	context.AfterFunc(ctx, timer.close)
 	for _, from := range append([]uint64{clientID}, nodeIDs...) {
 		for _, to := range mesh.listPeers(from) {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
+			if mesh.proxies[link{from, to}], err = mesh.startProxy(link{from, to}, addresses[to]); err != nil {
 				mesh.Close()
-				return nil, fmt.Errorf("listen for the link from node %d to node %d: %w", from, to, err)
+				return nil, err
 			}
-			proxy := newProxy(link{from, to}, listener, addresses[to], mesh.delays)
-			mesh.proxies[proxy.link] = proxy
-			mesh.tasks.Go(func() { proxy.serve(ctx, &mesh.tasks) })
 		}
 	}
 	return mesh, nil
+}
+
+func (m *Mesh) startProxy(route link, address string) (*proxy, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, fmt.Errorf("listen for the link from node %d to node %d: %w", route.fromNodeID, route.toNodeID, err)
+	}
+	started := newProxy(route, listener, address, m.delays)
+	m.tasks.Go(func() { started.serve(m.ctx, &m.tasks) })
+	return started, nil
 }
 
 func (m *Mesh) listPeers(nodeID uint64) []uint64 {

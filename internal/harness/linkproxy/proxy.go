@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ type proxy struct {
 	link
 	listener net.Listener
 	delays   *delays
+	// linkDelay is added to the delay of each direction, in nanoseconds.
+	linkDelay atomic.Int64
 
 	mutex sync.Mutex
 	// address is empty until the destination exists.
@@ -28,6 +31,10 @@ func newProxy(link link, listener net.Listener, address string, delays *delays) 
 	p := &proxy{link: link, delays: delays, listener: listener, address: address, healed: make(chan struct{})}
 	close(p.healed)
 	return p
+}
+
+func (p *proxy) getDelay(senderID uint64) time.Duration {
+	return p.delays.getDelay(senderID) + time.Duration(p.linkDelay.Load())
 }
 
 func (p *proxy) setTarget(address string) {
@@ -92,7 +99,7 @@ func (p *proxy) forwardConnection(ctx context.Context, dialer net.Conn, tasks *s
 		return
 	}
 	// The handshake of TCP takes one round trip.
-	p.delays.timer.sleepUntil(time.Now().Add(p.delays.getDelay(p.fromNodeID) + p.delays.getDelay(p.toNodeID)))
+	p.delays.timer.sleepUntil(time.Now().Add(p.getDelay(p.fromNodeID) + p.getDelay(p.toNodeID)))
 	target, err := new(net.Dialer).DialContext(ctx, "tcp", p.getTarget())
 	if err != nil {
 		return
@@ -117,7 +124,7 @@ func (p *proxy) forwardBytes(ctx context.Context, destination, source net.Conn, 
 		if isLast = readErr != nil; !p.waitUntilHealed(ctx) {
 			count, isLast = 0, true
 		}
-		delay := p.delays.getDelay(senderID)
+		delay := p.getDelay(senderID)
 		if line == nil && delay > 0 {
 			line = newDelayLine(p.delays.timer, destination)
 			writer.Go(line.writeChunks)
