@@ -3,13 +3,14 @@
 //
 //	go test ./internal/harness/replay -bench . -benchtime 8000000x
 //
-// The figures include about 5 µs for generating a payment. See journal/storage-cost.md.
+// It runs one loop per core. The figures include about 5 µs for generating a payment. See journal/storage-cost.md.
 package replay
 
 import (
 	"flag"
 	"fmt"
 	"math"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -29,9 +30,9 @@ import (
 
 const (
 	// The node leads every replicaCount-th partition.
-	partitionCount, replicaCount, loopCount = 16, 3, 4
-	// paymentsPerSecond decides which payees are credited with Add.
-	paymentsPerSecond = 60_000
+	partitionCount, replicaCount = 150, 3
+	// These rates decide which payees are credited with Add.
+	paymentsPerSecond, hotPayeeRate = 60_000, 20
 	// turnPaymentCount payments reach a loop at once.
 	turnPaymentCount = 500
 )
@@ -135,16 +136,18 @@ func BenchmarkPayments(b *testing.B) {
 	require.NoError(b, err)
 	defer func() { require.NoError(b, target.Close()) }()
 	layout := loadAccounts(b, target)
-	stream := workload.NewStream(layout, workload.NewSpecification(workload.PatternZipf, 0.2))
+	specification := workload.NewSpecification(workload.PatternZipf, 0.2)
+	specification.HotPayeeRate = hotPayeeRate
+	stream, loopCount := workload.NewStream(layout, specification), runtime.GOMAXPROCS(0)
 	var loops sync.WaitGroup
-	var queues [loopCount]chan []accountChange
+	queues := make([]chan []accountChange, loopCount)
 	for index := range queues {
 		queues[index] = make(chan []accountChange, 16)
 		loops.Go(func() { runLoop(b, target, queues[index]) })
 	}
 
 	startSeconds, startBytes := readUsage(b)
-	var turns [loopCount][]accountChange
+	turns := make([][]accountChange, loopCount)
 	for b.Loop() {
 		for _, change := range listChanges(layout, stream.IssueRequest(paymentsPerSecond)) {
 			index := change.partitionIndex % loopCount
@@ -163,4 +166,7 @@ func BenchmarkPayments(b *testing.B) {
 	endSeconds, endBytes := readUsage(b)
 	b.ReportMetric(1e6*(endSeconds-startSeconds)/float64(b.N), "cpu-µs/op")
 	b.ReportMetric((endBytes-startBytes)/float64(b.N), "disk-B/op")
+	b.ReportMetric(float64(target.GetStatistics().CompactionDebtBytes>>20), "debt-MiB")
+	b.ReportMetric(float64(target.GetStatistics().SublevelCount), "sublevels")
+	b.ReportMetric(float64(target.GetCacheBytes()>>20), "cache-MiB")
 }
