@@ -154,9 +154,7 @@ func (i *pebbleIngestion) Commit() {
 	i.engine.Flush()
 	options.checkError("ingest", i.engine.database.Ingest(context.Background(), i.paths))
 	i.engine.tables.refresh()
-	for _, span := range i.spans {
-		i.engine.values.invalidateSpan(span)
-	}
+	i.engine.rows.invalidateSpans(i.spans)
 	i.paths = nil
 }
 

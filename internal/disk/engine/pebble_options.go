@@ -59,6 +59,8 @@ type PebbleOptions struct {
 	// DiskBytes, if not 0, is the size of the disk. A small one gets smaller compactions.
 	// Ingestions leave its reserve free.
 	DiskBytes int64
+	// PreloadedSpan holds the keys whose neighbours are loaded into memory where point reads are frequent.
+	PreloadedSpan Span
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Fatal receives I/O errors and corruption, on any goroutine, and ends the
@@ -82,6 +84,8 @@ type PebbleOptions struct {
 	garbageCheckInterval time.Duration
 	observeCompaction    func(pebble.CompactionInfo)
 	blobRewriteAge       time.Duration
+	missSampleInterval   int
+	rangeRowCount        int
 }
 
 func (o PebbleOptions) applyDefaults() PebbleOptions {
@@ -90,6 +94,8 @@ func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.maxBatchFlushBytes = cmp.Or(o.maxBatchFlushBytes, maxBatchFlushBytes)
 	o.garbageCheckInterval = cmp.Or(o.garbageCheckInterval, garbageCheckInterval)
 	o.blobRewriteAge = cmp.Or(o.blobRewriteAge, blobRewriteAge)
+	o.missSampleInterval = cmp.Or(o.missSampleInterval, missSampleInterval)
+	o.rangeRowCount = cmp.Or(o.rangeRowCount, rangeRowCount)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Space = cmp.Or[SpaceMonitor](o.Space, unmonitoredSpace{})
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, 2*maxPebbleFileCount)

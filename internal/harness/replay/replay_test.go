@@ -132,7 +132,9 @@ func readUsage(b *testing.B) (cpuSeconds, writtenBytes float64) {
 }
 
 func BenchmarkPayments(b *testing.B) {
-	target, err := engine.OpenPebble(b.TempDir(), engine.PebbleOptions{CacheBytes: *cacheBytes, MemtableBytes: engine.GetMemtableBytes(*cacheBytes, math.MaxInt64)})
+	target, err := engine.OpenPebble(b.TempDir(), engine.PebbleOptions{
+		CacheBytes: *cacheBytes, MemtableBytes: engine.GetMemtableBytes(*cacheBytes, math.MaxInt64), PreloadedSpan: storage.MakeUserRowSpan(),
+	})
 	require.NoError(b, err)
 	defer func() { require.NoError(b, target.Close()) }()
 	layout := loadAccounts(b, target)
