@@ -37,9 +37,6 @@ const (
 	// maxBlobReferenceDepth is the number of overlapping blob files beyond which a compaction
 	// copies its values. A lower depth rewrites more values.
 	maxBlobReferenceDepth = 100
-	// maxCompactionCount bounds concurrent compactions, which also never take
-	// more than half of the cores from the event loops.
-	maxCompactionCount = 3
 	// maxTableBytes bounds the work and the free space that one compaction takes.
 	maxTableBytes, tablesPerMemtable = 16 << 20, 16
 	// Pebble keeps half of PebbleOptions.OpenFileCount open, within these bounds. Point reads
@@ -116,11 +113,12 @@ func (o *PebbleOptions) getSublevelCount() int {
 }
 
 // getCompactionCountRange allows one compaction while space is low, since two that each fit can both fail.
+// Otherwise compactions that are behind may take half of the cores.
 func (o *PebbleOptions) getCompactionCountRange() (minCount, maxCount int) {
 	if o.Space.IsSpaceLow() {
 		return 1, 1
 	}
-	return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
+	return 1, max(runtime.GOMAXPROCS(0)/2, 1)
 }
 
 // getMaxBlobReferenceDepth lets no compaction copy values while space is low. The copies would
