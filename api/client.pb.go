@@ -461,6 +461,10 @@ type Request struct {
 	//	*Request_Restore
 	//	*Request_Cut
 	//	*Request_ResolveAbsent
+	//	*Request_GetFeeds
+	//	*Request_UpdateFeed
+	//	*Request_SyncFeeds
+	//	*Request_ReadChanges
 	//	*Request_GetRoutes
 	//	*Request_GetNodeStatus
 	//	*Request_Drain
@@ -754,6 +758,42 @@ func (x *Request) GetResolveAbsent() *ResolveAbsent {
 	return nil
 }
 
+func (x *Request) GetGetFeeds() *GetFeeds {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetFeeds); ok {
+			return x.GetFeeds
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetUpdateFeed() *UpdateFeed {
+	if x != nil {
+		if x, ok := x.Body.(*Request_UpdateFeed); ok {
+			return x.UpdateFeed
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSyncFeeds() *SyncFeeds {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SyncFeeds); ok {
+			return x.SyncFeeds
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadChanges() *ReadChanges {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ReadChanges); ok {
+			return x.ReadChanges
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetRoutes() *GetRoutes {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetRoutes); ok {
@@ -940,6 +980,22 @@ type Request_ResolveAbsent struct {
 	ResolveAbsent *ResolveAbsent `protobuf:"bytes,171,opt,name=resolve_absent,json=resolveAbsent,proto3,oneof"`
 }
 
+type Request_GetFeeds struct {
+	GetFeeds *GetFeeds `protobuf:"bytes,510,opt,name=get_feeds,json=getFeeds,proto3,oneof"`
+}
+
+type Request_UpdateFeed struct {
+	UpdateFeed *UpdateFeed `protobuf:"bytes,511,opt,name=update_feed,json=updateFeed,proto3,oneof"`
+}
+
+type Request_SyncFeeds struct {
+	SyncFeeds *SyncFeeds `protobuf:"bytes,512,opt,name=sync_feeds,json=syncFeeds,proto3,oneof"`
+}
+
+type Request_ReadChanges struct {
+	ReadChanges *ReadChanges `protobuf:"bytes,513,opt,name=read_changes,json=readChanges,proto3,oneof"`
+}
+
 type Request_GetRoutes struct {
 	// Requests to the node.
 	GetRoutes *GetRoutes `protobuf:"bytes,32,opt,name=get_routes,json=getRoutes,proto3,oneof"`
@@ -1025,6 +1081,14 @@ func (*Request_Cut) isRequest_Body() {}
 
 func (*Request_ResolveAbsent) isRequest_Body() {}
 
+func (*Request_GetFeeds) isRequest_Body() {}
+
+func (*Request_UpdateFeed) isRequest_Body() {}
+
+func (*Request_SyncFeeds) isRequest_Body() {}
+
+func (*Request_ReadChanges) isRequest_Body() {}
+
 func (*Request_GetRoutes) isRequest_Body() {}
 
 func (*Request_GetNodeStatus) isRequest_Body() {}
@@ -1088,8 +1152,10 @@ type Response struct {
 	// With loop_count: fresh calls have long left no capacity for stale ones.
 	HasLastingOverload bool `protobuf:"varint,75,opt,name=has_lasting_overload,json=hasLastingOverload,proto3" json:"has_lasting_overload,omitempty"`
 	// In response to AcquirePermits.
-	GrantedPermitCount uint32    `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
-	CutReply           *CutReply `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
+	GrantedPermitCount uint32       `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
+	CutReply           *CutReply    `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
+	FeedCatalog        *FeedCatalog `protobuf:"bytes,510,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
+	ChangePages        *ChangePages `protobuf:"bytes,511,opt,name=change_pages,json=changePages,proto3" json:"change_pages,omitempty"`
 	// RestoreBoundary.source_tags, in response to a Read without keys, range or snapshot.
 	SourceTags []uint64 `protobuf:"fixed64,121,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
 	// In response to ResolveAbsent: the partitions without a route that prepared transactions await.
@@ -1291,6 +1357,20 @@ func (x *Response) GetGrantedPermitCount() uint32 {
 func (x *Response) GetCutReply() *CutReply {
 	if x != nil {
 		return x.CutReply
+	}
+	return nil
+}
+
+func (x *Response) GetFeedCatalog() *FeedCatalog {
+	if x != nil {
+		return x.FeedCatalog
+	}
+	return nil
+}
+
+func (x *Response) GetChangePages() *ChangePages {
+	if x != nil {
+		return x.ChangePages
 	}
 	return nil
 }
@@ -3678,7 +3758,8 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\x99\x10\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xff\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3711,7 +3792,13 @@ const file_client_proto_rawDesc = "" +
 	"\x11list_transactions\x18\x13 \x01(\v2\x1b.handoffdb.ListTransactionsH\x00R\x10listTransactions\x12.\n" +
 	"\arestore\x18\x18 \x01(\v2\x12.handoffdb.RestoreH\x00R\arestore\x12\"\n" +
 	"\x03cut\x18x \x01(\v2\x0e.handoffdb.CutH\x00R\x03cut\x12B\n" +
-	"\x0eresolve_absent\x18\xab\x01 \x01(\v2\x18.handoffdb.ResolveAbsentH\x00R\rresolveAbsent\x125\n" +
+	"\x0eresolve_absent\x18\xab\x01 \x01(\v2\x18.handoffdb.ResolveAbsentH\x00R\rresolveAbsent\x123\n" +
+	"\tget_feeds\x18\xfe\x03 \x01(\v2\x13.handoffdb.GetFeedsH\x00R\bgetFeeds\x129\n" +
+	"\vupdate_feed\x18\xff\x03 \x01(\v2\x15.handoffdb.UpdateFeedH\x00R\n" +
+	"updateFeed\x126\n" +
+	"\n" +
+	"sync_feeds\x18\x80\x04 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12<\n" +
+	"\fread_changes\x18\x81\x04 \x01(\v2\x16.handoffdb.ReadChangesH\x00R\vreadChanges\x125\n" +
 	"\n" +
 	"get_routes\x18  \x01(\v2\x14.handoffdb.GetRoutesH\x00R\tgetRoutes\x12B\n" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
@@ -3726,7 +3813,8 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xfd\t\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xf5\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3754,7 +3842,9 @@ const file_client_proto_rawDesc = "" +
 	"\x15has_long_permit_queue\x18? \x01(\bR\x12hasLongPermitQueue\x120\n" +
 	"\x14has_lasting_overload\x18K \x01(\bR\x12hasLastingOverload\x120\n" +
 	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\x120\n" +
-	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12\x1f\n" +
+	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12:\n" +
+	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogR\vfeedCatalog\x12:\n" +
+	"\fchange_pages\x18\xff\x03 \x01(\v2\x16.handoffdb.ChangePagesR\vchangePages\x12\x1f\n" +
 	"\vsource_tags\x18y \x03(\x06R\n" +
 	"sourceTags\x123\n" +
 	"\x15unknown_partition_ids\x18\xab\x01 \x03(\x04R\x13unknownPartitionIds\x12:\n" +
@@ -4049,22 +4139,28 @@ var file_client_proto_goTypes = []any{
 	(*Drain)(nil),                  // 41: handoffdb.Drain
 	(*Restore)(nil),                // 42: handoffdb.Restore
 	(*Cut)(nil),                    // 43: handoffdb.Cut
-	(*ResumePartition)(nil),        // 44: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 45: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 46: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 47: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 48: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 49: handoffdb.Bootstrap
-	(*Route)(nil),                  // 50: handoffdb.Route
-	(*Routes)(nil),                 // 51: handoffdb.Routes
-	(*NodeStatus)(nil),             // 52: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 53: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 54: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 55: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 56: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 57: handoffdb.CutReply
-	(*ClusterUpgrade)(nil),         // 58: handoffdb.ClusterUpgrade
-	(*ClusterPolicy)(nil),          // 59: handoffdb.ClusterPolicy
+	(*GetFeeds)(nil),               // 44: handoffdb.GetFeeds
+	(*UpdateFeed)(nil),             // 45: handoffdb.UpdateFeed
+	(*SyncFeeds)(nil),              // 46: handoffdb.SyncFeeds
+	(*ReadChanges)(nil),            // 47: handoffdb.ReadChanges
+	(*ResumePartition)(nil),        // 48: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 49: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 50: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 51: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 52: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 53: handoffdb.Bootstrap
+	(*Route)(nil),                  // 54: handoffdb.Route
+	(*Routes)(nil),                 // 55: handoffdb.Routes
+	(*NodeStatus)(nil),             // 56: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 57: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 58: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 59: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 60: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 61: handoffdb.CutReply
+	(*FeedCatalog)(nil),            // 62: handoffdb.FeedCatalog
+	(*ChangePages)(nil),            // 63: handoffdb.ChangePages
+	(*ClusterUpgrade)(nil),         // 64: handoffdb.ClusterUpgrade
+	(*ClusterPolicy)(nil),          // 65: handoffdb.ClusterPolicy
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -4087,56 +4183,62 @@ var file_client_proto_depIdxs = []int32{
 	42, // 17: handoffdb.Request.restore:type_name -> handoffdb.Restore
 	43, // 18: handoffdb.Request.cut:type_name -> handoffdb.Cut
 	35, // 19: handoffdb.Request.resolve_absent:type_name -> handoffdb.ResolveAbsent
-	36, // 20: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	37, // 21: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	41, // 22: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	38, // 23: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	40, // 24: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	39, // 25: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	44, // 26: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	45, // 27: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	46, // 28: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	47, // 29: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	48, // 30: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	49, // 31: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	11, // 32: handoffdb.Response.error:type_name -> handoffdb.Error
-	19, // 33: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	25, // 34: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	50, // 35: handoffdb.Response.route:type_name -> handoffdb.Route
-	10, // 36: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	51, // 37: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	52, // 38: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	53, // 39: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	54, // 40: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	55, // 41: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	56, // 42: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	57, // 43: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	8,  // 44: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
-	1,  // 45: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	50, // 46: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 47: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 48: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	17, // 49: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	18, // 50: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	12, // 51: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	13, // 52: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	15, // 53: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	16, // 54: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	12, // 55: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	14, // 56: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	13, // 57: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	25, // 58: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 59: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 60: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	16, // 61: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	16, // 62: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
-	58, // 63: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	59, // 64: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	44, // 20: handoffdb.Request.get_feeds:type_name -> handoffdb.GetFeeds
+	45, // 21: handoffdb.Request.update_feed:type_name -> handoffdb.UpdateFeed
+	46, // 22: handoffdb.Request.sync_feeds:type_name -> handoffdb.SyncFeeds
+	47, // 23: handoffdb.Request.read_changes:type_name -> handoffdb.ReadChanges
+	36, // 24: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	37, // 25: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	41, // 26: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	38, // 27: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	40, // 28: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	39, // 29: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	48, // 30: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	49, // 31: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	50, // 32: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	51, // 33: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	52, // 34: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	53, // 35: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	11, // 36: handoffdb.Response.error:type_name -> handoffdb.Error
+	19, // 37: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	25, // 38: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	54, // 39: handoffdb.Response.route:type_name -> handoffdb.Route
+	10, // 40: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	55, // 41: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	56, // 42: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	57, // 43: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	58, // 44: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	59, // 45: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	60, // 46: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	61, // 47: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	62, // 48: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
+	63, // 49: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
+	8,  // 50: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
+	1,  // 51: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	54, // 52: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 53: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 54: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	17, // 55: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	18, // 56: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	12, // 57: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	13, // 58: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	15, // 59: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	16, // 60: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	12, // 61: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	14, // 62: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	13, // 63: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	25, // 64: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 65: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 66: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	16, // 67: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	16, // 68: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	64, // 69: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	65, // 70: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -4147,6 +4249,7 @@ func file_client_proto_init() {
 	file_cluster_proto_init()
 	file_cut_proto_init()
 	file_diagnostics_proto_init()
+	file_feed_proto_init()
 	file_identity_proto_init()
 	file_restore_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
@@ -4168,6 +4271,10 @@ func file_client_proto_init() {
 		(*Request_Restore)(nil),
 		(*Request_Cut)(nil),
 		(*Request_ResolveAbsent)(nil),
+		(*Request_GetFeeds)(nil),
+		(*Request_UpdateFeed)(nil),
+		(*Request_SyncFeeds)(nil),
+		(*Request_ReadChanges)(nil),
 		(*Request_GetRoutes)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_Drain)(nil),

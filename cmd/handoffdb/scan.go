@@ -23,11 +23,7 @@ locks. An empty END is the end of the key space.`,
 		Example: `  handoffdb scan --cluster D account/ account0` + "\n" + `  handoffdb scan --cluster D "" "" --limit 10`,
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			start, err := parseKey(arguments[0])
-			if err != nil {
-				return err
-			}
-			end, err := parseKey(arguments[1])
+			start, end, err := parseRange(arguments[0], arguments[1])
 			if err != nil {
 				return err
 			}
@@ -88,7 +84,7 @@ func (p *rowPrinter) printEnd(scanErr error) error {
 	return p.output.Flush()
 }
 
-func encodeReplyPart[Part reply | rowFields](part Part) []byte {
+func encodeReplyPart[Part reply | rowFields | changeFields](part Part) []byte {
 	var encoded bytes.Buffer
 	_ = writeJSON(&encoded, part) // These types always encode.
 	return bytes.TrimSpace(encoded.Bytes())

@@ -116,6 +116,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	w.batcher = proposal.NewBatcher(w.loop, w.permits, replicaStore.Settings.BusyProposalCount)
 	w.elections = consensus.Scheduler{Loop: loop, Metrics: w.metrics, GetRandom: w.runtime.GetRandom}
 	w.resources.GetRoute = replicaStore.Directory.GetRoute
+	w.resources.Feeds.LoopCount = replicaStore.LoopCount
 	w.store.SetClock(w.loop.ReadClock)
 	w.loop.SetEndTurn(w.endTurn)
 	w.loop.Post(w.wakeLeaders)

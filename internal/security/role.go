@@ -50,7 +50,7 @@ func authorizeRole(role Role, request *api.Request) error {
 	default:
 		return fmt.Errorf("certificate has role %q, but this request requires %q", role, RoleAdmin)
 	}
-	if request.PartitionId == api.MetadataPartitionID || slices.Contains(request.GetCommit().GetParticipants(), api.MetadataPartitionID) ||
+	if request.PartitionId == api.MetadataPartitionID && request.GetGetFeeds() == nil || slices.Contains(request.GetCommit().GetParticipants(), api.MetadataPartitionID) ||
 		slices.Contains(request.GetFinish().GetOutcome().GetParticipants(), api.MetadataPartitionID) {
 		return fmt.Errorf("certificate has role %q, but the metadata partition requires %q", role, RoleAdmin)
 	}

@@ -20,6 +20,7 @@ type fieldUse int
 const (
 	useKey fieldUse = iota
 	useRange
+	useRangeStart
 	useTransactionID
 	// useUnchecked selects no row and no transaction.
 	useUnchecked
@@ -60,6 +61,11 @@ var permissions = map[protoreflect.Name]struct {
 	"keep_alive": {applications, fieldUses{"keep_alive.transaction_ids": useTransactionID, "keep_alive.span": useUnchecked}},
 	"release":    {applications, fieldUses{"release.transaction_ids": useTransactionID, "release.fenced_ids": useTransactionID}},
 	"cut":        {applications, nil},
+
+	"read_changes": {applicationsAndReaders, fieldUses{
+		"read_changes.queries.start": useRangeStart, "read_changes.queries.end": useKey, "read_changes.queries.position.transaction_id": useUnchecked,
+	}},
+	"get_feeds": {readers, nil}, "update_feed": {}, "sync_feeds": {},
 
 	"get_node_status": {readers, nil}, "list_transactions": {readers, nil},
 
@@ -106,6 +112,9 @@ func fillField(message protoreflect.Message, path string, use fieldUse, isForeig
 	key, owner := "own/key", "wallet"
 	if isForeign {
 		key, owner = "private/key", "payroll"
+	}
+	if use == useRangeStart {
+		key = map[bool]string{false: "own/", true: "foreign/"}[isForeign]
 	}
 	value := protoreflect.ValueOfBytes([]byte(key))
 	if use == useTransactionID {
@@ -161,7 +170,7 @@ func TestEveryRequestTypeAgainstEveryRoleAndForeignPrefix(t *testing.T) {
 			isAdministrator := caller.Role == RoleAdmin || caller.Role == RoleNode
 			isPermitted := isAdministrator || slices.Contains(permission.roles, caller.Role) && (!caller.IsRestricted() || permission.fields != nil)
 			checkRequest(newRequest(1), isPermitted)
-			checkRequest(newRequest(api.MetadataPartitionID), isAdministrator)
+			checkRequest(newRequest(api.MetadataPartitionID), isAdministrator || isPermitted && body.Name() == "get_feeds")
 			for path, use := range permission.fields {
 				request := newRequest(1)
 				fillField(request.ProtoReflect(), path, use, true)

@@ -66,6 +66,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 	case *logpb.Command_RestoreState:
 		p.State.Restore = body.RestoreState
 	case *logpb.Command_RestoreRows:
+		p.Changes.EndFeeds(api.ChangePageStatus_CHANGE_PAGE_STATUS_RESTORED, min(p.GetResolvedTimestamp(), p.State.Clock-1))
 		p.commitWrites(body.RestoreRows, p.Clock.assignTimestamp(body.RestoreRows))
 	case *logpb.Command_ResolveIntentBytes:
 		p.resolveIntentBatch(int(body.ResolveIntentBytes))
@@ -94,6 +95,12 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.Outcomes.purgeOutcomes(body.PurgeOutcomes)
 	case *logpb.Command_KeptOutcomes:
 		p.Outcomes.applyKeptOutcomes(body.KeptOutcomes)
+	case *logpb.Command_FeedCatalog:
+		p.State.FeedCatalog = body.FeedCatalog
+	case *logpb.Command_SyncFeeds:
+		p.Changes.ApplyCatalog(body.SyncFeeds.Catalog)
+	case *logpb.Command_TrimChanges:
+		p.Changes.ApplyTrim(body.TrimChanges)
 	case *logpb.Command_TrimUndoCount:
 		p.History.trimUndoRecords(int(body.TrimUndoCount))
 	}
@@ -111,8 +118,10 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int64) {
 	if p.Intents.commitIntents(record.Id, timestamp) {
 		p.Rows.journal.recordUnknownKeys()
+		p.describeCommittedOwner(record)
 	}
 	for index := p.entryPosition; index < len(record.Writes); index++ {
+		p.logWrite(record, record.Writes[index], timestamp)
 		p.Rows.resolveIntentAtKey(record.Writes[index].Key)
 		p.Rows.writeRow(record.Writes[index], timestamp)
 		if p.isBatchFull() {
@@ -156,6 +165,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state.ExpiryTimestamp, state.PurgedBefore = p.State.ExpiryTimestamp, p.Outcomes.GetPurgeLimit()
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore
 	state.Pins, state.InheritedFrom = append(state.Pins, p.State.Pins...), inheritedFrom
+	state.ChangeLog = p.Changes.ApplySplit(child)
 	childPartition := p.store.newPartition(state, now)
 	p.Handoff.passToChild(&childPartition.Handoff)
 	childPartition.Outcomes.saveInheritedEntries(entries)
@@ -190,6 +200,7 @@ func (p *Partition) resolveIntentBatch(maxBytes int) {
 			p.savePartialEntry(movedBytes)
 		}
 		write := decodeIntent(key, bytes.Clone(iterator.Value()))
+		p.logIntent(owner, write)
 		p.Rows.writeRow(write, owner.CommitTimestamp)
 		movedBytes += getIntentResolutionBytes(write)
 	}

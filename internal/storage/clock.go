@@ -27,6 +27,8 @@ func AdvanceClock(clock int64, command *logpb.Command) int64 {
 		}
 	case *logpb.Command_Cut:
 		return max(clock, body.Cut.Timestamp)
+	case *logpb.Command_SyncFeeds:
+		return max(clock, body.SyncFeeds.MinClock)
 	case *logpb.Command_AdvanceClock:
 		return max(clock, body.AdvanceClock)
 	}

@@ -9,6 +9,7 @@
 //   - PreparedSet holds the votes of transactions on several partitions.
 //   - Outcomes hold how each transaction ended.
 //   - History holds the pins of snapshots, and the undo records that are written while a pin exists.
+//   - Changes is the redo log that feeds read; see package changelog.
 //   - Clock orders the commits. AdvanceClock is its only rule.
 //   - Handoff holds the open transactions that a leader has logged for its successor. It is valid only if
 //     sealed, and the first entry of any later term consumes it.

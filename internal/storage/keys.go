@@ -25,6 +25,7 @@ const (
 
 // The kinds of key under prefixPartition.
 const (
+	kindChangeBlock      = 'c' // see package changelog
 	kindHandoff          = 'h' // chunk index: logpb.TransactionContexts
 	kindInheritedCommits = 'i' // no suffix: see inherited_commits.go
 	// The three kinds of outcome are adjacent.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/storage/changelog"
 )
 
 // Partition is the applied state of one replica. Apply changes it, and its parts serve the reads.
@@ -26,6 +27,7 @@ type Partition struct {
 	History  History
 	Clock    Clock
 	Handoff  Handoff
+	Changes  changelog.Log
 
 	keySpace
 	// entryPosition is how much of the entry after State.AppliedIndex is applied: a
@@ -60,6 +62,7 @@ func (s *Store) newPartition(state *logpb.PartitionState, now time.Duration) *Pa
 		Outcomes: Outcomes{RetentionTickTime: now, keySpace: keys, state: state, maxUnfilteredTime: state.LatestStartTime},
 		Handoff:  Handoff{keySpace: keys, state: state},
 	}
+	p.Changes = changelog.New(state, changeBuffer{s}, keys.makeKey(kindChangeBlock, nil))
 	p.Clock = Clock{state, &p.Prepared}
 	p.History = History{keys, state, &p.Clock, make(map[uint64]time.Duration)}
 	p.Rows = Rows{keySpace: keys, intents: &p.Intents, history: &p.History}
@@ -114,6 +117,7 @@ func (p *Partition) markModified() {
 func (p *Partition) saveState() {
 	p.isModified = false
 	p.Handoff.saveChunks()
+	p.Changes.SaveRecords(p.GetResolvedTimestamp())
 	p.Outcomes.saveOutcomes()
 	p.store.set(makeIDKey(prefixState, p.id), encodeState(p.State, p.entryPosition))
 	p.Prepared.saveRecords()

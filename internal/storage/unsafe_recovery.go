@@ -23,6 +23,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 	if survivor == nil {
 		survivor = s.newPartition(newState(partitions[0]), now)
 	}
+	survivor.Changes.EndFeeds(api.ChangePageStatus_CHANGE_PAGE_STATUS_RECOVERED, survivor.GetResolvedTimestamp())
 	former := survivor.State.Partition
 	isReplaced := partitions[0].Id != former.Id
 	if isReplaced {

@@ -91,8 +91,14 @@ func (m *Manager) decideCommit(c *transaction, commit *api.Commit) bool {
 		m.logOutcome(c, failure)
 		return false
 	}
-	m.escrow.reserveAdds(c, adds, len(commit.Participants) > 1)
+	m.escrow.reserveAdds(c, adds, m.needsDeltas(commit))
 	return true
+}
+
+// needsDeltas reports whether the Adds of commit must be logged as such. Others may overtake a prepared one,
+// and a feed publishes the deltas.
+func (m *Manager) needsDeltas(commit *api.Commit) bool {
+	return len(commit.Participants) > 1 || m.feeds.MayHaveFeed()
 }
 
 // checkCommitBarriers reports whether the commit of c may get a timestamp. Otherwise it repeats

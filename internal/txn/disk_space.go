@@ -118,6 +118,12 @@ func (g *diskGate) hasDeleteBacklog() bool {
 	return shortage.IsBacklogged || shortage.State != api.DiskState_DISK_STATE_NORMAL && g.leader.Partition.Intents.CountUnresolvedOwners() >= minFullDiskBacklogOwnerCount
 }
 
+// hasLastingShortage reports whether no leader can admit writes until space is freed.
+func (g *diskGate) hasLastingShortage() bool {
+	shortage := g.getDiskShortage()
+	return shortage.State != api.DiskState_DISK_STATE_NORMAL && !shortage.IsTemporary
+}
+
 // getDiskShortage exempts the small writes of the metadata partition, so that nodes can be added.
 func (g *diskGate) getDiskShortage() DiskShortage {
 	if g.leader.PartitionID == api.MetadataPartitionID {

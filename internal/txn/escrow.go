@@ -162,12 +162,12 @@ func (p *pendingAdds) wakeDecidedWaiters(key string) {
 // reserveAdds makes the adds pending for which c has only the increment lock. If no other Add
 // can commit earlier, the result that evaluateCommit has put into c.writes is final, and the
 // replicas need not read the row. Otherwise the Add itself is logged.
-func (p *pendingAdds) reserveAdds(c *transaction, adds writeset.Set, isPrepare bool) {
+func (p *pendingAdds) reserveAdds(c *transaction, adds writeset.Set, needsDeltas bool) {
 	for _, add := range adds.List() {
 		if p.locks.GetMode(&c.Owner, add.Key) != lock.Increment || !isAdd(add) {
 			continue
 		}
-		if isPrepare || p.HasReservations(add.Key) {
+		if needsDeltas || p.HasReservations(add.Key) {
 			c.writes.Put(add)
 		}
 		p.reserveAdd(c, add)

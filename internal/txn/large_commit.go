@@ -61,7 +61,7 @@ func (m *Manager) decideLargeCommit(c *transaction, commit *api.Commit) bool {
 	}
 	// As in reserveAdds, a result is final only if no other Add can have changed the row, or can still.
 	for index, add := range progress.reservedAdds {
-		if len(commit.Participants) > 1 || c.commit.reservations[index].HasOverlapped() {
+		if m.needsDeltas(commit) || c.commit.reservations[index].HasOverlapped() {
 			progress.writes.Put(add)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/cleanup"
 	"github.com/handoffdb/handoffdb/internal/txn/cut"
+	"github.com/handoffdb/handoffdb/internal/txn/feed"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 	"github.com/handoffdb/handoffdb/internal/txn/records"
@@ -27,6 +28,8 @@ type Resources struct {
 	InputLag *inputlag.Meter
 	// CutGroups executes the steps of cuts that address the loop.
 	CutGroups cut.Groups
+	// Feeds lets one read of changes cover all leaders of the loop.
+	Feeds feed.Registry
 
 	contendedKeys  contendedKeys
 	slowLog        slowLog
@@ -87,6 +90,7 @@ type Manager struct {
 	snapshots *snapshot.Service
 	restore   *restore.Service
 	cleanup   *cleanup.Service
+	feeds     *feed.Service
 	// services is in the order of their calls.
 	services []service.Service
 	handlers [requests.HandlerCount]func(Call)

@@ -7,6 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/txn/cleanup"
 	"github.com/handoffdb/handoffdb/internal/txn/cut"
+	"github.com/handoffdb/handoffdb/internal/txn/feed"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 	"github.com/handoffdb/handoffdb/internal/txn/records"
 	"github.com/handoffdb/handoffdb/internal/txn/resolver"
@@ -40,17 +41,22 @@ func (m *Manager) startServices(replica Replica) {
 	m.wounder = wounder{leader: leader, locks: m.locks, peers: replica, clients: &m.clients, resolver: m.resolver, cuts: m.cuts, abort: m.abort}
 	m.reader = reader{leader: leader, locks: m.locks, calls: m, waitingReads: waitingReads, records: m.records, resolver: m.resolver, restore: m.restore}
 
+	m.feeds = feed.NewService(leader, feed.Dependencies{
+		Cluster: replica, Registry: &m.Feeds, LimitTimestamp: m.snapshots.LimitTimestamp, IsDiskFull: m.disk.hasLastingShortage,
+	})
+
 	m.handlers = [requests.HandlerCount]func(Call){
 		requests.HandlerTransactions: m.handleTransactionCall,
 		requests.HandlerReads:        m.reader.handleRead,
 		requests.HandlerSnapshots:    m.snapshots.HandleCall,
 		requests.HandlerCuts:         m.cuts.HandleCall,
+		requests.HandlerFeeds:        m.feeds.HandleCall,
 		requests.HandlerRestore:      m.restore.HandleCall,
 		requests.HandlerResolver:     m.resolver.HandleCall,
 	}
 	m.services = []service.Service{
 		retention.NewService(leader, view, func() *purge.Summary { return m.PurgeSummary }),
-		m.cuts, m.snapshots, m.restore, m.cleanup,
+		m.cuts, m.snapshots, m.restore, m.cleanup, m.feeds,
 	}
 }
 

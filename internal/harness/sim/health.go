@@ -237,6 +237,10 @@ func ListRows(source engine.Engine, descriptor *api.Descriptor) (rows [][2]strin
 	for _, span := range storage.ListSpans(descriptor) {
 		iterator := source.NewIterator(span)
 		for iterator.Next() {
+			if storage.IsChangeBlockKey(iterator.Key()) {
+				rows = appendChangeRows(rows, iterator.Value())
+				continue
+			}
 			if !storage.IsOutcomeKey(iterator.Key()) {
 				rows = append(rows, [2]string{string(iterator.Key()), string(iterator.Value())})
 				continue

@@ -2,6 +2,9 @@ package format
 
 // The features, in alphabetical order. docs/formats.md describes each version.
 
+// ChangeFeeds adds the catalog of feeds, change logs and their log entries.
+const ChangeFeeds Feature = 4
+
 // ClusterIdentity is absent only while a cluster with data of version 1 awaits its activation.
 const ClusterIdentity Feature = 2
 

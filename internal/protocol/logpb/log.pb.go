@@ -51,6 +51,9 @@ type Command struct {
 	//	*Command_UnopenedPin
 	//	*Command_PinOpening
 	//	*Command_HistoryNonce
+	//	*Command_FeedCatalog
+	//	*Command_SyncFeeds
+	//	*Command_TrimChanges
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -282,6 +285,33 @@ func (x *Command) GetHistoryNonce() uint64 {
 	return 0
 }
 
+func (x *Command) GetFeedCatalog() *api.FeedCatalog {
+	if x != nil {
+		if x, ok := x.Body.(*Command_FeedCatalog); ok {
+			return x.FeedCatalog
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSyncFeeds() *api.SyncFeeds {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SyncFeeds); ok {
+			return x.SyncFeeds
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTrimChanges() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_TrimChanges); ok {
+			return x.TrimChanges
+		}
+	}
+	return 0
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -383,6 +413,20 @@ type Command_HistoryNonce struct {
 	HistoryNonce uint64 `protobuf:"fixed64,70,opt,name=history_nonce,json=historyNonce,proto3,oneof"`
 }
 
+type Command_FeedCatalog struct {
+	// Replaces PartitionState.feed_catalog. This command and the next two need format version 4.
+	FeedCatalog *api.FeedCatalog `protobuf:"bytes,510,opt,name=feed_catalog,json=feedCatalog,proto3,oneof"`
+}
+
+type Command_SyncFeeds struct {
+	SyncFeeds *api.SyncFeeds `protobuf:"bytes,511,opt,name=sync_feeds,json=syncFeeds,proto3,oneof"`
+}
+
+type Command_TrimChanges struct {
+	// Deletes the changes up to this timestamp.
+	TrimChanges int64 `protobuf:"varint,512,opt,name=trim_changes,json=trimChanges,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -424,6 +468,12 @@ func (*Command_UnopenedPin) isCommand_Body() {}
 func (*Command_PinOpening) isCommand_Body() {}
 
 func (*Command_HistoryNonce) isCommand_Body() {}
+
+func (*Command_FeedCatalog) isCommand_Body() {}
+
+func (*Command_SyncFeeds) isCommand_Body() {}
+
+func (*Command_TrimChanges) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1134,8 +1184,11 @@ type IntentOwner struct {
 	LastKey  []byte                 `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// 0 until the transaction commits.
 	CommitTimestamp int64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For the change log: the entry that committed it, and its number of participants. Set only while a feed is registered.
+	CommitIndex      uint64 `protobuf:"varint,510,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	ParticipantCount uint32 `protobuf:"varint,511,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IntentOwner) Reset() {
@@ -1192,6 +1245,20 @@ func (x *IntentOwner) GetLastKey() []byte {
 func (x *IntentOwner) GetCommitTimestamp() int64 {
 	if x != nil {
 		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *IntentOwner) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *IntentOwner) GetParticipantCount() uint32 {
+	if x != nil {
+		return x.ParticipantCount
 	}
 	return 0
 }
@@ -1495,7 +1562,11 @@ type PartitionState struct {
 	// omits none, and 0 if that time is unknown or the partition has never had a split.
 	InheritedFrom int64 `protobuf:"varint,90,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
 	// The latest split that this replica has applied or was created by. An earlier build records none.
-	LastSplit     *SplitPoint `protobuf:"bytes,91,opt,name=last_split,json=lastSplit,proto3" json:"last_split,omitempty"`
+	LastSplit *SplitPoint `protobuf:"bytes,91,opt,name=last_split,json=lastSplit,proto3" json:"last_split,omitempty"`
+	// Only in the metadata partition.
+	FeedCatalog *api.FeedCatalog `protobuf:"bytes,510,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
+	// Absent until the first SyncFeeds.
+	ChangeLog     *ChangeLogState `protobuf:"bytes,511,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1744,20 @@ func (x *PartitionState) GetInheritedFrom() int64 {
 func (x *PartitionState) GetLastSplit() *SplitPoint {
 	if x != nil {
 		return x.LastSplit
+	}
+	return nil
+}
+
+func (x *PartitionState) GetFeedCatalog() *api.FeedCatalog {
+	if x != nil {
+		return x.FeedCatalog
+	}
+	return nil
+}
+
+func (x *PartitionState) GetChangeLog() *ChangeLogState {
+	if x != nil {
+		return x.ChangeLog
 	}
 	return nil
 }
@@ -2192,7 +2277,8 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\rrestore.proto\"\xbe\b\n" +
+	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\n" +
+	"feed.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xda\t\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2217,7 +2303,11 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\funopened_pin\x188 \x01(\v2\x0e.handoffdb.PinH\x00R\vunopenedPin\x128\n" +
 	"\vpin_opening\x189 \x01(\v2\x15.handoffdb.PinOpeningH\x00R\n" +
 	"pinOpening\x12%\n" +
-	"\rhistory_nonce\x18F \x01(\x06H\x00R\fhistoryNonceB\x06\n" +
+	"\rhistory_nonce\x18F \x01(\x06H\x00R\fhistoryNonce\x12<\n" +
+	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogH\x00R\vfeedCatalog\x126\n" +
+	"\n" +
+	"sync_feeds\x18\xff\x03 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12$\n" +
+	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChangesB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2274,12 +2364,14 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\rRetentionMark\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\x80\x01\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xd2\x01\n" +
 	"\vIntentOwner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tfirst_key\x18\x02 \x01(\fR\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\x03 \x01(\fR\alastKey\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\"n\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x03R\x0fcommitTimestamp\x12\"\n" +
+	"\fcommit_index\x18\xfe\x03 \x01(\x04R\vcommitIndex\x12,\n" +
+	"\x11participant_count\x18\xff\x03 \x01(\rR\x10participantCount\"n\n" +
 	"\n" +
 	"UndoRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12,\n" +
@@ -2301,7 +2393,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"snapshotId\x12-\n" +
 	"\x12reported_timestamp\x18\x02 \x01(\x03R\x11reportedTimestamp\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xaf\a\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xa6\b\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -2327,7 +2419,10 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\x14inherited_start_time\x18G \x01(\x03R\x12inheritedStartTime\x12%\n" +
 	"\x0einherited_from\x18Z \x01(\x03R\rinheritedFrom\x124\n" +
 	"\n" +
-	"last_split\x18[ \x01(\v2\x15.handoffdb.SplitPointR\tlastSplit\"M\n" +
+	"last_split\x18[ \x01(\v2\x15.handoffdb.SplitPointR\tlastSplit\x12:\n" +
+	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogR\vfeedCatalog\x129\n" +
+	"\n" +
+	"change_log\x18\xff\x03 \x01(\v2\x19.handoffdb.ChangeLogStateR\tchangeLog\"M\n" +
 	"\n" +
 	"SplitPoint\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12)\n" +
@@ -2421,12 +2516,15 @@ var file_logpb_log_proto_goTypes = []any{
 	(*api.Unpin)(nil),             // 26: handoffdb.Unpin
 	(*api.RestoreState)(nil),      // 27: handoffdb.RestoreState
 	(*api.CutRecord)(nil),         // 28: handoffdb.CutRecord
-	(*api.Mutation)(nil),          // 29: handoffdb.Mutation
-	(*api.TransactionHeader)(nil), // 30: handoffdb.TransactionHeader
-	(api.AbortCause)(0),           // 31: handoffdb.AbortCause
-	(*api.Value)(nil),             // 32: handoffdb.Value
-	(*api.Descriptor)(nil),        // 33: handoffdb.Descriptor
-	(*api.ReplicaProgress)(nil),   // 34: handoffdb.ReplicaProgress
+	(*api.FeedCatalog)(nil),       // 29: handoffdb.FeedCatalog
+	(*api.SyncFeeds)(nil),         // 30: handoffdb.SyncFeeds
+	(*api.Mutation)(nil),          // 31: handoffdb.Mutation
+	(*api.TransactionHeader)(nil), // 32: handoffdb.TransactionHeader
+	(api.AbortCause)(0),           // 33: handoffdb.AbortCause
+	(*api.Value)(nil),             // 34: handoffdb.Value
+	(*api.Descriptor)(nil),        // 35: handoffdb.Descriptor
+	(*ChangeLogState)(nil),        // 36: handoffdb.ChangeLogState
+	(*api.ReplicaProgress)(nil),   // 37: handoffdb.ReplicaProgress
 }
 var file_logpb_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
@@ -2445,35 +2543,39 @@ var file_logpb_log_proto_depIdxs = []int32{
 	15, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
 	25, // 14: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
 	14, // 15: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
-	29, // 16: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	1,  // 17: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	30, // 18: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	29, // 19: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	1,  // 20: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	31, // 21: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	3,  // 22: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	6,  // 23: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	5,  // 24: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	23, // 25: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	32, // 26: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	25, // 27: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	25, // 28: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	33, // 29: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	11, // 30: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
-	13, // 31: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	10, // 32: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	27, // 33: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	18, // 34: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	18, // 35: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	17, // 36: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	19, // 37: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	34, // 38: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	20, // 39: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	29, // 16: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
+	30, // 17: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
+	31, // 18: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	1,  // 19: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	32, // 20: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	31, // 21: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	1,  // 22: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	33, // 23: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	3,  // 24: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	6,  // 25: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	5,  // 26: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	23, // 27: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	34, // 28: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	25, // 29: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	25, // 30: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	35, // 31: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	11, // 32: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
+	13, // 33: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	10, // 34: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	27, // 35: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	18, // 36: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	18, // 37: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	17, // 38: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	29, // 39: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
+	36, // 40: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
+	19, // 41: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	37, // 42: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	20, // 43: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_logpb_log_proto_init() }
@@ -2481,6 +2583,7 @@ func file_logpb_log_proto_init() {
 	if File_logpb_log_proto != nil {
 		return
 	}
+	file_logpb_change_log_proto_init()
 	file_logpb_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_Prepare)(nil),
@@ -2503,6 +2606,9 @@ func file_logpb_log_proto_init() {
 		(*Command_UnopenedPin)(nil),
 		(*Command_PinOpening)(nil),
 		(*Command_HistoryNonce)(nil),
+		(*Command_FeedCatalog)(nil),
+		(*Command_SyncFeeds)(nil),
+		(*Command_TrimChanges)(nil),
 	}
 	file_logpb_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_logpb_log_proto_msgTypes[21].OneofWrappers = []any{}

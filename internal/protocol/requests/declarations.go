@@ -23,9 +23,15 @@ var (
 	restoreType = Type{Handler: HandlerRestore, Access: AccessAdminister, classify: classifyAsBulk, validate: validateRestore}
 
 	acquirePermitsType = Type{Handler: HandlerAdmission, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
-	locateType         = Type{Handler: HandlerLeader, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
-	placementType      = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent}
-	splitType          = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit}
+	feedLookupType     = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateGetFeeds}
+	feedListingType    = Type{Handler: HandlerFeeds, Access: AccessInspect, classify: classifyBySize, validate: validateGetFeeds}
+	updateFeedType     = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateFeed}
+	syncFeedsType      = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncFeeds}
+	readChangesType    = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitReadChanges, classify: classifyBySize, validate: validateReadChanges}
+
+	locateType    = Type{Handler: HandlerLeader, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
+	placementType = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent}
+	splitType     = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit}
 
 	routeLookupType        = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
 	routeListingType       = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, IsListing: true}
@@ -74,6 +80,17 @@ func Describe(request *api.Request) *Type {
 		return &restoreType
 	case *api.Request_AcquirePermits:
 		return &acquirePermitsType
+	case *api.Request_GetFeeds:
+		if body.GetFeeds.GetName() == "" {
+			return &feedListingType
+		}
+		return &feedLookupType
+	case *api.Request_UpdateFeed:
+		return &updateFeedType
+	case *api.Request_SyncFeeds:
+		return &syncFeedsType
+	case *api.Request_ReadChanges:
+		return &readChangesType
 	case *api.Request_Locate:
 		return &locateType
 	case *api.Request_TransferLeader, *api.Request_MoveReplica:

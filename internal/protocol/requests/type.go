@@ -38,6 +38,7 @@ const (
 	HandlerCuts
 	HandlerRestore
 	HandlerResolver
+	HandlerFeeds
 
 	// HandlerCount exceeds every Handler.
 	HandlerCount

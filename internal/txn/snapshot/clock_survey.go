@@ -18,6 +18,14 @@ type clockSurvey struct {
 	nextTime time.Duration
 }
 
+// LimitTimestamp returns timestamp if a client may advance a clock to it, and otherwise the highest surveyed clock.
+func (s *Service) LimitTimestamp(timestamp int64) int64 {
+	if s.verifyTimestamp(timestamp) {
+		return timestamp
+	}
+	return s.clockSurvey.maxClock
+}
+
 // verifyTimestamp reports whether a snapshot read may advance the clock to timestamp. If not, it
 // queries the other partitions, so that a repetition succeeds if timestamp is one of their clocks.
 // A cut advances the clocks itself, so only a snapshot without one needs this.

@@ -39,6 +39,7 @@ var plantedScenarios = []struct {
 	bugs     []plantedBug
 }{
 	{"TestSeeds", sim.RunSeed, plantedBugs},
+	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
 	{"TestLossCountSeeds", runLossCountSeed, plantedLossCountBugs},

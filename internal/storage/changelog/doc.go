@@ -1,0 +1,24 @@
+// Package changelog is a partition's redo log of committed changes. It is replicated state, so it survives
+// leader changes and restarts and is part of a Raft snapshot. Nothing is logged for a key without a feed.
+//
+// # Order
+//
+// A transaction on several partitions is applied after later ones, so changes arrive out of timestamp order.
+// The caller supplies the resolved timestamp, at and below which none can arrive any more. A read ends there.
+//
+// Invariant: no change is added at or below a resolved timestamp that a read has reported. AddChange asserts it.
+//
+// Changes stay in memory until the store's next flush, which writes them as blocks, keyed by their last
+// position. A record shares a block only if no other can ever fall between them, so blocks never overlap, and a
+// read is one seek. Replicas flush at different times, and hold the same changes in different blocks.
+//
+// # Splits
+//
+// A split moves no change. The child refers a reader of earlier timestamps to its parent, and the parent
+// serves the keys that it has given away only up to the split.
+//
+// # Gaps
+//
+// A read that would miss a change gets a status instead: after a trim, and after an unsafe recovery or a
+// restore, which end the partition's feeds for good.
+package changelog

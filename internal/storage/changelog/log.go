@@ -1,0 +1,110 @@
+package changelog
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/changes"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+)
+
+// maxBlockBytes ends a record after the change, and a block after the record, that reaches it.
+const maxBlockBytes = 16 << 10
+
+// Buffer is the write buffer of the partition's store.
+type Buffer interface {
+	// Set retains value.
+	Set(key, value []byte)
+	DeleteSpan(span engine.Span)
+	// AddPendingBytes counts writes that the next flush will add.
+	AddPendingBytes(byteCount int)
+}
+
+// Log is the change log of one replica. It is not safe for concurrent use.
+type Log struct {
+	// Log changes only ChangeLog of partition.
+	partition *logpb.PartitionState
+	buffer    Buffer
+	keyPrefix []byte
+
+	// unsaved holds the records since the last flush, in the order applied. Their bodies are never overwritten.
+	unsaved []unsavedRecord
+	// bodies ends with the body of the last unsaved record.
+	bodies []byte
+	// savedClock bounds the timestamps in the engine.
+	savedClock int64
+	// reportedTimestamp is the highest resolved timestamp of a read.
+	reportedTimestamp int64
+	// observationTimes holds the monotonic time at which PlanTrim first saw each ChangeSegment.LastClock.
+	observationTimes map[int64]time.Duration
+}
+
+type unsavedRecord struct {
+	changes.Record
+	lastSequence uint64
+}
+
+func compareRecords(a, b unsavedRecord) int { return a.Compare(b.Position) }
+
+func (r *unsavedRecord) getLastPosition() changes.Position {
+	position := r.Position
+	position.Sequence = r.lastSequence
+	return position
+}
+
+// New returns the log whose blocks are stored under keyPrefix.
+func New(partition *logpb.PartitionState, buffer Buffer, keyPrefix []byte) Log {
+	return Log{partition: partition, buffer: buffer, keyPrefix: slices.Clip(keyPrefix), savedClock: partition.Clock}
+}
+
+// IsEnabled reports whether a feed is registered.
+func (l *Log) IsEnabled() bool { return len(l.partition.ChangeLog.GetFeeds()) > 0 }
+
+// AddChange logs a change of the transaction in header, whose sequence and body are ignored. The log must be enabled.
+func (l *Log) AddChange(header changes.Record, change *changes.Change) {
+	state := l.partition.ChangeLog
+	if header.Timestamp <= l.reportedTimestamp {
+		panic(fmt.Errorf("partition %d has a change at %d, but has reported %d as resolved", l.partition.Partition.Id, header.Timestamp, l.reportedTimestamp))
+	}
+	if header.Timestamp <= state.TrimmedTimestamp || !l.isSubscribed(change) {
+		return
+	}
+	addedBytes := 0
+	if count := len(l.unsaved); count == 0 || l.unsaved[count-1].TransactionID != header.TransactionID || len(l.unsaved[count-1].Body) >= maxBlockBytes {
+		header.Sequence, header.Body = state.NextSequence, nil
+		l.unsaved, addedBytes = append(l.unsaved, unsavedRecord{Record: header}), changes.MaxHeaderBytes
+	}
+	record, previousLength := &l.unsaved[len(l.unsaved)-1], len(l.bodies)
+	l.bodies = changes.AppendChange(l.bodies, change)
+	record.Body, record.lastSequence = l.bodies[previousLength-len(record.Body):], state.NextSequence
+	state.NextSequence++
+	addedBytes += len(l.bodies) - previousLength
+	l.buffer.AddPendingBytes(addedBytes)
+	l.addToSegment(uint64(addedBytes))
+}
+
+// SaveRecords is part of a flush.
+func (l *Log) SaveRecords(resolvedTimestamp int64) {
+	slices.SortFunc(l.unsaved, compareRecords)
+	var block []byte
+	for index := range l.unsaved {
+		record := &l.unsaved[index]
+		block = changes.AppendRecord(block, &record.Record)
+		isNextAdjacent := index+1 < len(l.unsaved) && record.Timestamp > l.savedClock && l.unsaved[index+1].Timestamp <= resolvedTimestamp
+		if !isNextAdjacent || len(block) >= maxBlockBytes {
+			l.buffer.Set(record.getLastPosition().AppendKey(l.keyPrefix), slices.Clone(block))
+			block = block[:0]
+		}
+	}
+	l.unsaved, l.bodies, l.savedClock = nil, nil, l.partition.Clock
+}
+
+// endPosition follows every change.
+var endPosition = changes.Position{Timestamp: math.MaxInt64}
+
+func (l *Log) deleteBlocksBefore(position changes.Position) {
+	l.buffer.DeleteSpan(engine.Span{Start: l.keyPrefix, End: position.AppendKey(l.keyPrefix)})
+}

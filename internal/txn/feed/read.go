@@ -1,0 +1,115 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/storage/changelog"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
+)
+
+const (
+	// maxClockLag is how far a partition's clock may be behind without a read logging the time. It
+	// bounds the entries that any number of readers cause, and spares a busy partition all of them.
+	maxClockLag = 100 * time.Millisecond
+	// advanceTimeout is how long a read waits for those entries, since a partition may have lost its quorum.
+	advanceTimeout = 250 * time.Millisecond
+)
+
+// findServing returns the Service of partitionID if the loop leads that partition, or nil.
+func (r *Registry) findServing(partitionID uint64) *Service {
+	if s := r.servicesByPartitionID[partitionID]; s != nil && !s.leader.IsFrozen() {
+		return s
+	}
+	return nil
+}
+
+func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges) {
+	if !s.leader.Partition.Changes.HasFeed(request.FeedId) {
+		// A deposed leader may have missed the registration. Only the addressed one therefore reports its absence.
+		s.leader.ConfirmLeadership(func() { s.startRead(call) })
+		return
+	}
+	wallTime, maxClock := s.leader.Runtime.GetWallTime(), s.LimitTimestamp(request.MaxClock)
+	timestamp, minClock := max(wallTime, maxClock), max(wallTime-int64(maxClockLag), maxClock)
+	pendingCount := 0
+	startRead := func() {
+		pendingCount = 0
+		s.startRead(call)
+	}
+	for _, query := range request.Queries {
+		queried := s.Registry.findServing(query.PartitionId)
+		if queried == nil || queried.isAdvancingClock || !queried.MayHaveFeed() || queried.leader.GetProposedClock() >= minClock {
+			continue
+		}
+		pendingCount++
+		queried.isAdvancingClock = true
+		queried.leader.Propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) {
+			queried.isAdvancingClock = false
+			if pendingCount--; pendingCount == 0 {
+				startRead()
+			}
+		})
+		queried.leader.ExpediteProposals()
+	}
+	if pendingCount == 0 {
+		startRead()
+		return
+	}
+	s.leader.Loop.After(advanceTimeout, func() {
+		if pendingCount > 0 {
+			startRead()
+		}
+	})
+}
+
+// startRead does nothing on a frozen leader, whose replica passes call to the next one.
+func (s *Service) startRead(call service.Call) {
+	request := call.GetRequest().GetReadChanges()
+	s.leader.AddBackgroundRead(func() (func() int, func()) {
+		if s.leader.IsFrozen() {
+			return nil, nil
+		}
+		var response *api.Response
+		readPages := s.openRead(request)
+		read := func() int {
+			response = readPages()
+			return response.SizeVT()
+		}
+		return read, s.leader.SkipIfFrozen(func() { s.respondWithPages(call, response) })
+	})
+}
+
+// respondWithPages discards a response for which the client has no room, and later reads the cached blocks again.
+func (s *Service) respondWithPages(call service.Call, response *api.Response) {
+	retry := s.leader.SkipIfFrozen(func() { s.respondWithPages(call, s.openRead(call.GetRequest().GetReadChanges())()) })
+	if byteCount := response.SizeVT(); byteCount < api.LargeMessageBytes || call.ReserveResult(byteCount, retry) {
+		call.Respond(response)
+	}
+}
+
+// openRead returns a function that must be called once, on any goroutine.
+func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Response) {
+	result, reads := &api.ChangePages{LoopCount: uint32(s.Registry.LoopCount)}, make([]*changelog.Read, len(request.Queries))
+	for index, query := range request.Queries {
+		if queried := s.Registry.findServing(query.PartitionId); queried == s || queried != nil && queried.leader.Partition.Changes.HasFeed(request.FeedId) {
+			partition := queried.leader.Partition
+			reads[index] = partition.Changes.OpenRead(request.FeedId, query, partition.GetResolvedTimestamp())
+			result.MaxClock = max(result.MaxClock, partition.State.Clock)
+		}
+	}
+	source := s.leader.Partition.NewEngineSnapshot()
+	return func() *api.Response {
+		defer source.Close()
+		for _, read := range reads {
+			if read == nil {
+				result.Pages = append(result.Pages, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_NOT_LEADER})
+			} else {
+				result.Pages = append(result.Pages, read.ReadPage(source))
+			}
+		}
+		return &api.Response{ChangePages: result}
+	}
+}
