@@ -40,6 +40,7 @@ func newBenchPaymentsCommand() *cobra.Command {
 	flags.IntVar(&options.Shard.Count, "shard-count", 1, "number of processes that share the data set")
 	flags.StringVar(&startTime, "start-time", "", "RFC 3339 `time` at which the run phase starts (default: at once)")
 	flags.BoolVar(&options.IsColdStart, "cold-start", false, "start the run without connections and leaders, as a new client does")
+	flags.BoolVar(&options.HasFeed, "feed", false, "read a feed of all keys, report its lag, and compare it with the store; keeps all rows in memory")
 	options.ReportInterval = func(point bench.Interval) { printInterval(b.ErrOrStderr(), point) }
 	b.prepareOptions = func() (err error) {
 		if options.DataSet != "" && !hasClusterFlags() {

@@ -40,6 +40,7 @@ It prints one JSON object. After a failure, "directory" holds the history and lo
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the faults and the transactions")
 	flags.IntVar(&options.WorkerCount, "workers", 12, "`count` of concurrent transactions")
 	flags.BoolVar(&options.ShouldKeep, "keep", false, "keep the history and logs even after a successful run")
+	flags.BoolVar(&options.HasFeed, "feed", false, "also rebuild all rows in memory from a feed, and compare them with the store")
 	flags.StringSliceVar(&options.FaultNames, "faults", nil, "comma-separated `names` of the faults to schedule (default: "+strings.Join(verify.ListFaultNames(), ", ")+")")
 	flags.StringArrayVar(&options.ServerArguments, "server-arg", nil, "further `argument` for the nodes of the temporary cluster; repeatable")
 	rootCommand.AddCommand(command)

@@ -77,6 +77,8 @@ type PaymentsOptions struct {
 	StartTime time.Time
 	// IsColdStart leaves dials and route lookups to the measured payments.
 	IsColdStart bool
+	// HasFeed reads a feed of all keys during the run, and keeps all rows in memory to check it.
+	HasFeed bool
 }
 
 // Validate reports contradictory options.
@@ -116,6 +118,7 @@ type PaymentsReport struct {
 	DrainFigures
 	AbortFigures
 	SetupFigures
+	FeedFigures
 	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
 	// The next two figures are absent if other shards share the servers.
 	PaymentsPerCoreSecond     float64 `json:"payments_per_core_second,omitempty"`
@@ -215,7 +218,14 @@ func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options Pa
 	return errors.Join(runErr, h.storeStreamRecord(ctx, options.DataSet, specification.StreamID, streamRecord{&receipt}))
 }
 
-func (h *Harness) measurePayments(ctx context.Context, data *dataSet, payments store, specification workload.Specification, options PaymentsOptions, report *PaymentsReport) error {
+func (h *Harness) measurePayments(ctx context.Context, data *dataSet, payments store, specification workload.Specification, options PaymentsOptions, report *PaymentsReport) (err error) {
+	if options.HasFeed {
+		var finishFeed func() error
+		if finishFeed, err = h.followFeed(ctx, &report.FeedFigures); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, finishFeed()) }()
+	}
 	payments.tracer = &abortTracer{harness: h}
 	before, err := h.waitForStart(ctx, options.StartTime)
 	if err != nil {

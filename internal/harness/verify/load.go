@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/feedcheck"
 	"github.com/handoffdb/handoffdb/internal/harness/history"
 	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
@@ -40,6 +41,13 @@ func (r *run) runWorkload(ctx context.Context, config history.Config, clientConf
 		defer store.Close()
 		stores = append(stores, store)
 	}
+	var follower *feedcheck.Follower
+	if r.HasFeed {
+		var err error
+		if follower, err = feedcheck.StartFollower(ctx, stores[0], func(client.FeedEvent) {}); err != nil {
+			return err
+		}
+	}
 	r.workload = history.NewWorkload(config)
 
 	var tasks sync.WaitGroup
@@ -65,6 +73,10 @@ func (r *run) runWorkload(ctx context.Context, config history.Config, clientConf
 	tasks.Wait()
 	if err == nil {
 		err = r.workload.Finish(ctx, stores[0])
+	}
+	if follower != nil {
+		err = errors.Join(err, follower.FinishCheck(ctx))
+		r.result.FeedTransactionCount = follower.TransactionCount
 	}
 	for _, store := range stores {
 		r.result.RebuildCount += store.GetStatistics().Rebuilds

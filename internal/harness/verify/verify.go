@@ -52,6 +52,8 @@ type Options struct {
 	FaultNames []string
 	// ShouldKeep keeps the history and the logs even after a successful run.
 	ShouldKeep bool
+	// HasFeed also checks that a feed of all keys reproduces the rows.
+	HasFeed bool
 	// Logger receives one line per fault.
 	Logger *slog.Logger
 }
@@ -65,6 +67,8 @@ type Result struct {
 	SwitchCount  int            `json:"switch_count"`
 	RebuildCount uint64         `json:"rebuilds"`
 	FaultCounts  map[string]int `json:"faults"`
+	// FeedTransactionCount is set with Options.HasFeed.
+	FeedTransactionCount int `json:"feed_transactions,omitempty"`
 	// Error is a failure other than a violation, such as a node's exit.
 	Error string `json:"error,omitempty"`
 	// Directory holds the history and the nodes' logs and data, if they were kept.
