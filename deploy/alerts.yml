@@ -103,6 +103,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk or network of {{ $labels.instance }} is much slower than those of its peers. `handoffdb node list` says which."
+      - alert: HandoffDBFeedLagging
+        expr: rate(handoffdb_feed_lag_seconds_total[1m]) / rate(handoffdb_feed_pages_total[1m]) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The feed readers of {{ $labels.instance }} are {{ $value | humanizeDuration }} behind."
       - alert: HandoffDBCertificateExpires
         expr: handoffdb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -40,6 +40,9 @@ const (
 	OutcomePurges
 	OutcomesKept
 	UndoTrims
+	// FeedLagMicroseconds sums, over FeedPages, how far the end of each is behind the highest clock of its response.
+	FeedPages
+	FeedLagMicroseconds
 	RequestsShed
 	Redirects
 	PeerMessagesDropped
@@ -107,6 +110,8 @@ var eventNames = [eventCount]string{
 	OutcomePurges:              "outcome_purges",
 	OutcomesKept:               "outcomes_kept",
 	UndoTrims:                  "undo_trims",
+	FeedPages:                  "feed_pages",
+	FeedLagMicroseconds:        "feed_lag_microseconds",
 	RequestsShed:               "requests_shed",
 	Redirects:                  "redirects",
 	PeerMessagesDropped:        "peer_messages_dropped",

@@ -32,6 +32,8 @@ var counterFamilies = []counterFamily{
 	newLabeledCounter("reads_total", "Reads outside transactions.", "kind", map[string]string{"latest": "reads", "snapshot": "snapshot_reads"}),
 	newCounter("duplicate_commits_total", "Resent commits that were answered from an existing record.", "duplicate_commits"),
 	newCounter("lock_waits_total", "Requests that waited for a lock.", "lock_waits"),
+	newCounter("feed_pages_total", "Answers to readers of feeds, one per partition.", "feed_pages"),
+	newCounter("feed_lag_seconds_total", "How far behind each of those answers left its reader.", "feed_lag_microseconds"),
 	newCounter("lock_wait_seconds_total", "Time that requests waited for locks.", "lock_wait_microseconds"),
 	newCounter("busy_key_refusals_total", "Transactions aborted because they would have waited too long for a lock.", "busy_key_refusals"),
 	newCounter("requests_late_total", "Requests dropped because their deadline had passed.", "requests_late"),

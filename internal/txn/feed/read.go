@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/storage/changelog"
@@ -86,7 +87,17 @@ func (s *Service) startRead(call service.Call) {
 func (s *Service) respondWithPages(call service.Call, response *api.Response) {
 	retry := s.leader.SkipIfFrozen(func() { s.respondWithPages(call, s.openRead(call.GetRequest().GetReadChanges())()) })
 	if byteCount := response.SizeVT(); byteCount < api.LargeMessageBytes || call.ReserveResult(byteCount, retry) {
+		s.recordLag(response.ChangePages)
 		call.Respond(response)
+	}
+}
+
+func (s *Service) recordLag(result *api.ChangePages) {
+	for _, page := range result.Pages {
+		if page.NextPosition != nil {
+			s.leader.Metrics.Increment(metrics.FeedPages)
+			s.leader.Metrics.Add(metrics.FeedLagMicroseconds, time.Duration(max(result.MaxClock-page.NextPosition.Timestamp, 0)).Microseconds())
+		}
 	}
 }
 
