@@ -155,7 +155,7 @@ func TestConsoleAgreesWithCommandLineDuringNetworkCut(t *testing.T) {
 
 // stallDisk delays the syncs of a node until resume is called.
 func (c *testCluster) stallDisk(nodeID uint64) (resume func()) {
-	command := exec.Command("strace", "--follow-forks", "--output=/dev/null", "--trace=fdatasync", "--inject=fdatasync:delay_enter=600s",
+	command := exec.Command("strace", "--follow-forks", "--output=/dev/null", "--trace=fdatasync,io_submit", "--inject=fdatasync,io_submit:delay_enter=600s",
 		"--quiet=attach", "--attach="+strconv.Itoa(c.Nodes[nodeID-1].PID))
 	command.Stderr = c.t.Output()
 	c.requireSuccess(command.Start())
