@@ -1950,9 +1950,11 @@ type NodeStatus struct {
 	// The newest policy that the node knows. Absent for the default.
 	Policy *ClusterPolicy `protobuf:"bytes,470,opt,name=policy,proto3" json:"policy,omitempty"`
 	// As in "handoffdb --version". Builds without format version 4 omit it.
-	BuildVersion  string `protobuf:"bytes,471,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BuildVersion string `protobuf:"bytes,471,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
+	// The partitions that the node leads, and whose replicas violate the policy. Omitted with leaders_only.
+	MisplacedCount uint32 `protobuf:"varint,472,opt,name=misplaced_count,json=misplacedCount,proto3" json:"misplaced_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2165,6 +2167,13 @@ func (x *NodeStatus) GetBuildVersion() string {
 		return x.BuildVersion
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetMisplacedCount() uint32 {
+	if x != nil {
+		return x.MisplacedCount
+	}
+	return 0
 }
 
 // A node resumes partitions only for the run of "partition recover" that holds its lock.
@@ -2891,7 +2900,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
 	"abortCount\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xa2\t\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xcc\t\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -2922,7 +2931,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0funreachable_ids\x18d \x03(\x04R\x0eunreachableIds\x12,\n" +
 	"\x12split_awaiting_ids\x18e \x03(\x04R\x10splitAwaitingIds\x121\n" +
 	"\x06policy\x18\xd6\x03 \x01(\v2\x18.handoffdb.ClusterPolicyR\x06policy\x12$\n" +
-	"\rbuild_version\x18\xd7\x03 \x01(\tR\fbuildVersion\x1a;\n" +
+	"\rbuild_version\x18\xd7\x03 \x01(\tR\fbuildVersion\x12(\n" +
+	"\x0fmisplaced_count\x18\xd8\x03 \x01(\rR\x0emisplacedCount\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +

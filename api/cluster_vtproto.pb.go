@@ -1595,6 +1595,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MisplacedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MisplacedCount))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.BuildVersion) > 0 {
 		i -= len(m.BuildVersion)
 		copy(dAtA[i:], m.BuildVersion)
@@ -3126,6 +3133,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.BuildVersion)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MisplacedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MisplacedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8232,6 +8242,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BuildVersion = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 472:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MisplacedCount", wireType)
+			}
+			m.MisplacedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MisplacedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14605,6 +14634,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BuildVersion = stringValue
 			iNdEx = postIndex
+		case 472:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MisplacedCount", wireType)
+			}
+			m.MisplacedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MisplacedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

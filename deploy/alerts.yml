@@ -114,3 +114,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: HandoffDBPolicyViolated
+        expr: sum(handoffdb_misplaced_partitions) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions may not survive the loss of a zone or region."
+      - alert: HandoffDBLeadersOutsideRegion
+        expr: sum(handoffdb_leaders and handoffdb_leader_rank > 0) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} leaders are outside the most preferred region."
+      - alert: HandoffDBMixedBuilds
+        expr: count(count by (build_version) (handoffdb_node_info)) > 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes run {{ $value }} different builds."

@@ -15,9 +15,15 @@ func (a *Admin) Diagnose(ctx context.Context, limit int) (*diagnosis.Report, err
 	if err != nil {
 		return nil, err
 	}
-	cluster := &diagnosis.Cluster{Failures: map[uint64]string{}, Outages: map[uint64]string{}, WriteRefusals: map[uint64]string{}}
+	cluster := &diagnosis.Cluster{Failures: map[uint64]string{}, Outages: map[uint64]string{}, WriteRefusals: map[uint64]string{}, ZoneOutages: map[uint64]string{}}
+	for _, violation := range overview.Violations {
+		cluster.Violations = append(cluster.Violations, violation.Message)
+	}
 	var nodeIDs []uint64
 	for _, node := range overview.Nodes {
+		if node.IsInZoneOutage {
+			cluster.ZoneOutages[node.ID] = node.Zone
+		}
 		if node.Status == nil {
 			cluster.Failures[node.ID] = node.Detail
 		} else {

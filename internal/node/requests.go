@@ -126,6 +126,7 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 		}
 	} else {
 		status.Counters = n.metrics.Snapshot()
+		status.MisplacedCount = n.countMisplacedPartitions(replicas)
 	}
 	for _, replica := range replicas {
 		if transferTime, found := n.transferTimes[replica.Route.Partition.Id]; found {

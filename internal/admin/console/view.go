@@ -54,21 +54,23 @@ func parseSelection(query url.Values) selection {
 // view holds IDs as strings, since they can exceed the integers of JavaScript.
 type view struct {
 	// AgeMilliseconds is the time since the start of the poll.
-	AgeMilliseconds  int64           `json:"age_ms"`
-	Nodes            []nodeView      `json:"nodes"`
-	Metadata         partitionView   `json:"metadata"`
-	PartitionCount   int             `json:"partition_count"`
-	UnavailableCount int             `json:"unavailable_count"`
-	UnwritableCount  int             `json:"unwritable_count"`
-	MatchCount       int             `json:"match_count"`
-	PageIndex        int             `json:"page"`
-	PageSize         int             `json:"page_size"`
-	Partitions       []partitionView `json:"partitions"`
-	Lookup           *lookupView     `json:"lookup"`
-	Samples          []sample        `json:"samples"`
-	Changes          []leaderChange  `json:"changes"`
-	BusiestPartition *partitionView  `json:"busiest_partition"`
-	BusiestKey       *keyView        `json:"busiest_key"`
+	AgeMilliseconds  int64                    `json:"age_ms"`
+	Nodes            []nodeView               `json:"nodes"`
+	Metadata         partitionView            `json:"metadata"`
+	PartitionCount   int                      `json:"partition_count"`
+	UnavailableCount int                      `json:"unavailable_count"`
+	UnwritableCount  int                      `json:"unwritable_count"`
+	MatchCount       int                      `json:"match_count"`
+	PageIndex        int                      `json:"page"`
+	PageSize         int                      `json:"page_size"`
+	Partitions       []partitionView          `json:"partitions"`
+	Lookup           *lookupView              `json:"lookup"`
+	Samples          []sample                 `json:"samples"`
+	Changes          []leaderChange           `json:"changes"`
+	BusiestPartition *partitionView           `json:"busiest_partition"`
+	BusiestKey       *keyView                 `json:"busiest_key"`
+	Policy           string                   `json:"policy"`
+	Violations       []admin.ViolationSummary `json:"policy_violations"`
 	// SelectedNodeID is the node whose partitions are listed, or 0. It need not be a member.
 	SelectedNodeID uint64 `json:"selected_node,string"`
 	// SelectionError describes the parameters that were ignored.
@@ -114,6 +116,7 @@ func (m *model) getView(selection selection) *view {
 	}
 	partitions := m.overview.Partitions
 	result := &view{
+		Policy: m.overview.Policy.Describe(), Violations: m.overview.Violations,
 		AgeMilliseconds: time.Since(m.time).Milliseconds(), Metadata: m.newPartitionView(m.overview.Metadata, ""), PartitionCount: len(partitions),
 		PageSize: pageSize, Partitions: []partitionView{}, Samples: m.timeline.listSamples(), Changes: append([]leaderChange{}, m.changes...),
 		BusiestPartition: m.findBusiestPartition(), BusiestKey: m.findBusiestKey(),

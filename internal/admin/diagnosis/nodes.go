@@ -63,7 +63,11 @@ func groupByReason(reasons map[uint64]string, kind Kind, summaryPrefix, remedy s
 func findNodeFaults(cluster *Cluster) (findings []Finding) {
 	for _, nodeID := range slices.Sorted(maps.Keys(cluster.Failures)) {
 		summary := fmt.Sprintf("Node %d is unreachable: %s.", nodeID, cluster.Failures[nodeID])
-		findings = append(findings, Finding{Kind: UnreachableNode, NodeID: nodeID, Summary: summary, Remedy: "Check its process, its host and its network."})
+		remedy := "Check its process, its host and its network."
+		if zone, isOutage := cluster.ZoneOutages[nodeID]; isOutage {
+			remedy += fmt.Sprintf(` Most of zone %q or its region is down, so its replicas are rebuilt elsewhere only after "handoffdb node declare-lost".`, zone)
+		}
+		findings = append(findings, Finding{Kind: UnreachableNode, NodeID: nodeID, Summary: summary, Remedy: remedy})
 	}
 	lags := collectLags(cluster)
 	for _, nodeID := range slices.Sorted(maps.Keys(cluster.Statuses)) {
@@ -72,6 +76,16 @@ func findNodeFaults(cluster *Cluster) (findings []Finding) {
 			finding.NodeID = nodeID
 			findings = append(findings, *finding)
 		}
+	}
+	return findings
+}
+
+func findViolations(cluster *Cluster) (findings []Finding) {
+	for _, violation := range cluster.Violations {
+		findings = append(findings, Finding{
+			Kind: PolicyViolation, Summary: fmt.Sprintf("The policy is violated by %s.", violation),
+			Remedy: `The cluster repairs that once the nodes are available. Stop no zone until "handoffdb node wait --caught-up" returns.`,
+		})
 	}
 	return findings
 }

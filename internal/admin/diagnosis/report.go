@@ -24,6 +24,10 @@ type Cluster struct {
 	Diagnostics map[uint64]*api.Diagnostics
 	// Outages and WriteRefusals hold the reasons of the unavailable and the unwritable partitions, by their ID.
 	Outages, WriteRefusals map[uint64]string
+	// ZoneOutages holds the zone of each node that is unreachable with most of its zone or region, by node ID.
+	ZoneOutages map[uint64]string
+	// Violations describes the departures from the policy.
+	Violations []string
 }
 
 // Kind classifies a Finding.
@@ -42,11 +46,13 @@ const (
 	HotKey               Kind = "hot_key"
 	OverloadedNode       Kind = "overloaded_node"
 	LaggingReplica       Kind = "lagging_replica"
+	PolicyViolation      Kind = "policy_violation"
 )
 
 // kindOrder begins with the outages. Otherwise it puts a kind before those that it can cause.
 var kindOrder = []Kind{
 	UnavailablePartition, UnwritablePartition, UnreachableNode, FullDisk, SlowDisk, SlowNetwork, AbandonedLockHolder, SlowLockHolder, HotKey, OverloadedNode, LaggingReplica,
+	PolicyViolation,
 }
 
 // Finding is one cause. The fields that do not apply to its Kind are zero.
@@ -76,7 +82,7 @@ func BuildReport(cluster *Cluster, limit int) *Report {
 		parts = append(parts, cluster.Diagnostics[nodeID])
 	}
 	report.Details = api.MergeDiagnostics(parts, limit)
-	report.Findings = slices.Concat(findOutages(cluster), findNodeFaults(cluster), findLockHolders(parts), findHotKeys(parts))
+	report.Findings = slices.Concat(findOutages(cluster), findNodeFaults(cluster), findViolations(cluster), findLockHolders(parts), findHotKeys(parts))
 	slices.SortStableFunc(report.Findings, func(a, b Finding) int {
 		return cmp.Compare(slices.Index(kindOrder, a.Kind), slices.Index(kindOrder, b.Kind))
 	})

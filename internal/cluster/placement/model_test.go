@@ -117,11 +117,18 @@ func (m *model) applyAction(action Action) {
 		partition.LeaderID = action.ToID
 	case ActionAddReplica:
 		partition := m.getPartition(action.PartitionID)
-		if len(partition.Voters) >= api.ReplicaCount || partition.HasVoter(action.ToID) || !m.getNode(action.ToID).isEligible() {
+		if len(partition.Voters) >= m.Policy.GetVoterCount() || partition.HasVoter(action.ToID) || !m.getNode(action.ToID).isEligible() {
 			m.t.Fatalf("%+v adds a replica of %+v on %+v", action, partition, m.getNode(action.ToID))
 		}
 		partition.Descriptor = proto.CloneOf(partition.Descriptor)
 		partition.Voters = slices.Sorted(slices.Values(append(partition.Voters, action.ToID)))
+	case ActionRemoveReplica:
+		partition := m.getPartition(action.PartitionID)
+		partition.Descriptor = proto.CloneOf(partition.Descriptor)
+		if partition.Voters = slices.DeleteFunc(partition.Voters, func(id uint64) bool { return id == action.FromID }); len(partition.Voters) < m.Policy.GetVoterCount() {
+			m.t.Fatalf("%+v leaves only voters %v", action, partition.Voters)
+		}
+		partition.LeaderID = partition.Voters[0]
 	case ActionMoveReplica:
 		m.applyMove(action)
 	default:
@@ -129,9 +136,18 @@ func (m *model) applyAction(action Action) {
 	}
 }
 
+// acceptsReplicas ignores the drain of a whole zone of several nodes.
+func (m *model) acceptsReplicas(n Node) bool {
+	zone := slices.DeleteFunc(slices.Clone(m.Nodes), func(other Node) bool {
+		return n.Zone == "" || other.Zone != n.Zone || !other.IsLive || !other.isActive()
+	})
+	n.IsDraining = n.IsDraining && (len(zone) < 2 || slices.ContainsFunc(zone, func(other Node) bool { return !other.IsDraining }))
+	return n.isEligible()
+}
+
 func (m *model) applyMove(action Action) {
 	partition := m.getPartition(action.PartitionID)
-	if !partition.HasVoter(action.FromID) || partition.HasVoter(action.ToID) || !m.getNode(action.ToID).isEligible() {
+	if !partition.HasVoter(action.FromID) || partition.HasVoter(action.ToID) || !m.acceptsReplicas(*m.getNode(action.ToID)) {
 		m.t.Fatalf("%+v moves a replica of %+v to %+v", action, partition, m.getNode(action.ToID))
 	}
 	if action.IsBalancing && partition.IsPinned && partition.LeaderID == action.FromID {

@@ -39,6 +39,9 @@ var (
 	expiryGauge         = newDescriptor("certificate_expiry_timestamp_seconds", "When the node's certificate, or an authority above it, expires. Absent without TLS.")
 	commitHistogram     = newDescriptor("commit_duration_seconds", "Time from the arrival of a commit request at this node to its outcome or vote.")
 	syncHistogram       = newDescriptor("log_sync_duration_seconds", "Time from the submission of a log write until it is durable.")
+	infoGauge           = newDescriptor("node_info", "Always 1.", "region", "zone", "build_version")
+	misplacedGauge      = newDescriptor("misplaced_partitions", "Partitions led by the node whose replicas violate the policy.")
+	leaderRankGauge     = newDescriptor("leader_rank", "Index of the node's region in the policy's leader regions. 0 is most preferred.")
 	laggingGauge        = newDescriptor("lagging_followers", "Reachable followers that do not keep up with a partition that the node leads.")
 	lagGauge            = newDescriptor("follower_lag_entries", "Committed entries that lagging followers lack, in total.")
 )
@@ -118,6 +121,10 @@ func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
 	for state, count := range stateCounts {
 		output <- newGauge(replicasGauge, count, api.ReplicaState(state).GetName())
 	}
+	zone := status.Node.GetZone()
+	output <- newGauge(infoGauge, 1, api.GetRegion(zone), zone, status.BuildVersion)
+	output <- newGauge(leaderRankGauge, int64(status.Policy.RankZone(zone)))
+	output <- newGauge(misplacedGauge, int64(status.MisplacedCount))
 	output <- newFlag(stalledGauge, status.Stalled)
 	output <- newFlag(degradedGauge, status.Degradation != "")
 	output <- newFlag(diskFullGauge, status.DiskState != api.DiskState_DISK_STATE_NORMAL)

@@ -64,6 +64,8 @@ function renderSummary(view) {
   /** @type {(field: "switches" | "failovers" | "handed_off" | "rebuilt" | "aborts") => string} */
   const formatTotal = (field) => formatCount(sumCounts(known.map((sample) => sample[field])));
   const coverage = known.some((sample) => sample.nodes < sample.members) ? "; some nodes missing" : "";
+  const violations = (view.policy_violations ?? []).map((violation) => ` Violated by ${violation.message}.`);
+  getElement("policy").textContent = `Policy: ${view.policy}.${violations.join("")}`;
   updateChildren(getElement("summary"), [
     createCard("node", "Nodes reachable", `${reachableCount} of ${nodes.length}`,
       `${nodes.filter((node) => node.state.startsWith("drain")).length} draining or drained`, reachableCount < nodes.length),
@@ -115,7 +117,7 @@ function renderNodes(nodes, selectedID) {
       createCell("", createTemplate("button", { class: "link", value: node.id, "aria-pressed": String(isSelected) }, `Node ${node.id}`)),
       createCell("", ...[node.state, ...listFaults(node)].map(createBadge), createDetail(node.detail)),
       createLeaderCell(node, maxLeaderCount),
-      createCell("zone", node.zone ?? "–"), createCell("", node.address),
+      createCell("zone", node.zone ?? "–"), createCell("", node.address, createTemplate("div", { class: "muted" }, node.build_version ?? "")),
       ...figures.map((figure) => createCell("number", node.reachable ? figure : "–")));
   }));
 }

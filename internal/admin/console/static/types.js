@@ -6,11 +6,12 @@
  * @typedef {{age_ms: number, nodes: NodeView[], metadata: PartitionView, partition_count: number,
  *   unavailable_count: number, unwritable_count: number, match_count: number, page: number, page_size: number,
  *   partitions: PartitionView[], lookup: LookupView | null, samples: Sample[], changes: LeaderChange[],
+ *   policy: string, policy_violations: {message: string}[] | null,
  *   busiest_partition: PartitionView | null, busiest_key: KeyView | null, selected_node: string, selection_error: string}} View
  *
  * @typedef {{id: string, address: string, zone?: string, state: string, reachable: boolean, leader_count: number,
  *   replica_count: number, recovering_count: number, open_transactions: number, disk_full?: boolean, stalled?: boolean,
- *   degraded?: boolean, detail?: string, resident_bytes: number, drain_total: number}} NodeView
+ *   degraded?: boolean, build_version?: string, detail?: string, resident_bytes: number, drain_total: number}} NodeView
  *
  * @typedef {{id: string, start: string, state: string, leader: string, voters: string[], learners: string[],
  *   open_transactions: number, detail: string, commits_per_second: number | null, size_bytes: number | null}} PartitionView
