@@ -11,8 +11,6 @@ import (
 const (
 	// MaxVoterCount is the higher of the two replica counts of a policy. ReplicaCount is the other.
 	MaxVoterCount = 5
-	// AreFiveVotersEnabled admits a policy with MaxVoterCount, and gives the metadata partition that many voters.
-	AreFiveVotersEnabled = false
 	// regionSeparator joins regions of equal rank in one entry of ClusterPolicy.LeaderRegions.
 	regionSeparator = "+"
 )
@@ -61,8 +59,6 @@ func (p *ClusterPolicy) CheckNodes(nodes []*NodeInfo) error {
 	case count == ReplicaCount:
 	case count != MaxVoterCount:
 		return fmt.Errorf("the replica count is %d, expected %d or %d", count, ReplicaCount, MaxVoterCount)
-	case !AreFiveVotersEnabled:
-		return fmt.Errorf("this build does not support %d replicas", count)
 	case len(nodes) < count:
 		return fmt.Errorf("%d replicas need at least %[1]d nodes, but the cluster has %d", count, len(nodes))
 	}

@@ -49,21 +49,21 @@ func ListPossibleVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) (vot
 // FindLostVoters returns the voters that are marked or absent from logs, if a committed
 // entry may have been on those only. Otherwise it returns nil.
 //
-// Each committed entry is on two voters, so one may be marked. Two of four may not: an
-// entry that follows the fourth's promotion can still commit on two of the former three.
+// QuorumPolicy.GetMaxLostCount of them are tolerated.
 // The entries of a sole voter are on its successor once that knows of its own promotion.
 //
-// A voter that has dropped the last write of its log is lost too, beside a marked or absent one that
-// has not recovered: an entry may have been in that write and on the other voter only. Dropped writes
+// A voter that has dropped the last write of its log is lost too, beside that many of which one
+// has not recovered: an entry may have been in that write and on those voters only. Dropped writes
 // alone are no loss, since a power loss may tear them on all voters.
 func FindLostVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) []uint64 {
 	isIntact := func(id uint64) bool { return logs[id] != nil && !logs[id].GetMarked() }
 	lostIDs := slices.DeleteFunc(ListPossibleVoters(newest, logs), isIntact)
-	if slices.ContainsFunc(lostIDs, func(id uint64) bool { return logs[id] == nil || logs[id].IsRecovering }) {
+	maxLostCount := DeriveQuorumPolicy(newest, logs).GetMaxLostCount()
+	if len(lostIDs) >= maxLostCount && slices.ContainsFunc(lostIDs, func(id uint64) bool { return logs[id] == nil || logs[id].IsRecovering }) {
 		lostIDs = slices.DeleteFunc(ListPossibleVoters(newest, logs), func(id uint64) bool { return isIntact(id) && !logs[id].HasDroppedTail })
 	}
 	hasCandidate := slices.ContainsFunc(newest.Voters, func(id uint64) bool { return isIntact(id) && logs[id].IsVoter })
-	if len(lostIDs) == 0 || len(lostIDs) == 1 && hasCandidate {
+	if len(lostIDs) == 0 || len(lostIDs) <= maxLostCount && hasCandidate {
 		return nil
 	}
 	return lostIDs

@@ -1,7 +1,7 @@
 # A restart that asks a quorum
 
 A restart asks every voter, so one dead node of five would block it. `model/quorum_counts.pml` specifies
-a recovery from three of the four others. The product does not implement it yet.
+a recovery from three of the four others.
 
 ## Rules for five fixed voters
 
@@ -31,13 +31,29 @@ splits, process epochs and responses to a collector's previous process are not m
 **A second disk.** Replies must also restore the counts of the other voters, or a later loss erases a synced count.
 The variant `SECOND_DISK` found no error in 14 million states, but ran out of memory. So did its planted bug.
 
-**Changes of voters.** The proposed rule covers the newest configuration that the replica or a reply knows to be
-committed, and every later one in their logs. In each, the voters that have not replied, the replica included, must be
-no majority. That takes two replies with three or four voters, and three with five.
+## Changes of voters
 
-A draft model of 3 → 5 and 5 → 3 lost a committed entry in both directions, when the floor came only from possible voters.
-A non-voter reported that a change was committed, so the recovery skipped the old configuration, but the voters that
-replied lacked that entry. The floor must therefore include the commit of the newest configuration, whoever reported it.
-The corrected rule has not been searched. It needs an exhaustive model before it is implemented.
+`model/quorum_changes.pml` covers the newest configuration that the replica or a reply knows to be committed, and
+every later one in their logs.
 
-The unfinished model of voter changes is `drafts/quorum_changes.pml`. Its latest floor rule has never been checked.
+1. The first rule required that the voters without a reply, the replica included, are no majority in any of them.
+   That takes two replies with four voters. It lost a commit in both directions.
+2. The guess was that the floor lacked the commit of a change that only a non-voter had reported. With that floor,
+   both directions still lost a commit, after 3.2 and 3.7 million states. The cause is that an entry *after* a change
+   can commit under the voters *before* it. Two of three, or three of five with the removed one, are two of four.
+3. The chosen rule omits one voter only if each configuration has five. It passes with the voters' logs alone as the
+   floor: 6.4 million states for 3 to 5, 6.1 for 5 to 3, 8.6 for both, and 9.9 for two demotions and promotions.
+
+Six voters and joint quorums, which a move has, are not modelled. Their quorums have at least three members.
+
+## Implementation
+
+Raft cannot take back one contribution. On learning of a recovery, a candidate therefore abandons its term, and a leader
+repeats its confirmation rounds. A leader that the recovery has not probed steps down if it counts that voter for an
+uncommitted entry. The counts are the table that appends already carried; with fewer than five replicas, no message grows.
+
+An interrupted recovery can leave a count on one voter that the next recovery, on another disk, omits. A replica
+that sees a higher count for itself recovers again, since the others would ignore it forever.
+
+Five metadata voters in a cluster with three replicas failed dozens of simulator scripts, whose health check expects
+three. `canMetadataExceedPolicy` is off until they cover it, so the metadata partition follows the policy.

@@ -1,6 +1,4 @@
 /*
- * Specifies a design that the product does not implement yet: see journal/five-replicas-model.md.
- *
  * Five voters, of which a restarted one asks three. Nodes 0 and 1 are collectors of conflicting
  * quorums: two candidates of one term, or a leader that replicates an entry and a candidate of a
  * later term that lacks it. A contribution is a vote or an acknowledgement. It carries its sender's

@@ -18,9 +18,7 @@ func newBenchRegionsCommand() *cobra.Command {
 	b.addPhaseFlags(&options.PhaseOptions, bench.PhaseOptions{ControlDuration: 20 * time.Second, SettleDuration: 5 * time.Second})
 	b.options.UsesProxies, b.options.Temporary.Zones, b.options.Temporary.Policy = true, bench.CityZones, addPolicyFlags(b.Command)
 	b.options.Temporary.Policy.LeaderRegions = []string{"a", "b"}
-	if api.AreFiveVotersEnabled {
-		b.options.Temporary.Policy.ReplicaCount = api.MaxVoterCount
-	}
+	b.options.Temporary.Policy.ReplicaCount = api.MaxVoterCount
 	b.options.Temporary.NodeCount, b.serverCoreCount, b.options.ClientCount = 10, 2, 3000
 	options.AccountCount, options.BackgroundRate, options.HotPayeeRate = 4_000_000, 3000, 5
 	flags := b.Flags()

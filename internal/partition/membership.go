@@ -7,6 +7,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -18,7 +19,11 @@ func (l *leader) canChangeMembership() bool {
 }
 
 func (w *worker) getMembershipPolicy() membership.Policy {
-	return membership.Policy{VoterCount: api.ReplicaCount, Nodes: w.directory}
+	policy := membership.Policy{MaxVoterCount: api.ReplicaCount, Nodes: w.directory}
+	if w.directory.IsActive(format.FiveVoters) {
+		policy.MaxVoterCount = api.MaxVoterCount
+	}
+	return policy
 }
 
 // planMembership takes the answer of responderID, which is 0 for a tick.

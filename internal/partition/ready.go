@@ -25,6 +25,9 @@ func (r *replica) step(message consensus.Message) {
 	if message.GetKind() == consensus.KindVoteResponse && message.GetFrom() == membership.FindDepartingVoter(r.descriptor, r.group.ListPendingDescriptors()...) {
 		return
 	}
+	if message.GetKind() == consensus.KindVoteResponse && message.GetTerm() == r.recoveryCounts.abandonedTerm {
+		return
+	}
 	if r.group.StepMessage(message) {
 		r.markDirty()
 	}
@@ -33,6 +36,9 @@ func (r *replica) step(message consensus.Message) {
 func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMessage) {
 	message, err := consensus.DecodeMessage(envelope.Message, envelope.Entries)
 	if r.isPaused() || err != nil || !r.checkRaftHistory(fromNodeID, message, envelope.History) {
+		return
+	}
+	if !r.checkRecoveryCounts(fromNodeID, message, envelope) {
 		return
 	}
 	r.rejoin.ObserveSender(fromNodeID, envelope.Marked)
@@ -189,6 +195,7 @@ func (r *replica) sendRaftMessage(message consensus.Message) {
 	if message.GetKind() == consensus.KindHeartbeatResponse {
 		envelope.Liveness = membership.DescribeLiveness(r.descriptor, r.worker.view)
 	}
+	r.addRecoveryCounts(message, envelope)
 	envelope.Message, envelope.Entries = message.Encode()
 	r.send(message.GetTo(), message.GetConnectionClass(), &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
 }

@@ -62,6 +62,10 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryP
 	if r.leader != nil && !r.leader.checkRestartedFollower(fromNodeID, probe) {
 		return
 	}
+	if r.descriptor.NeedsRecoveryCounts() && probe.RecoveryCount > r.getRecoveryCount(fromNodeID) {
+		// The recovery may end without this reply, and so without this term.
+		r.discardVotesAndConfirmations()
+	}
 	r.rejoin.AnswerProbe(fromNodeID, probe)
 }
 

@@ -36,6 +36,8 @@ type replica struct {
 	election consensus.Election
 	rejoin   rejoin.Machine
 	lagging  membership.LaggingVoters
+	// recoveryCounts is used only with five replicas.
+	recoveryCounts recoveryCountState
 	// receiveLag is that of a follower.
 	receiveLag receiveLag
 

@@ -5,7 +5,8 @@
 // newest process of every peer in processes.json before it completes the handshake, passes it on
 // in recovery replies, and exchanges no message with an older one again. A process votes only
 // after all other voters have answered its recovery probes, so by then they refuse its
-// predecessors. The order only has to be the same everywhere: a process that is refused for its
+// predecessors. One of five voters may be omitted; recovery counts protect its quorums (package
+// rejoin). The order only has to be the same everywhere: a process that is refused for its
 // epoch starts again with a higher one, and so repeats its recovery.
 //
 // Before a node accepts a new epoch, it dials the peer's known address, and refuses the newcomer

@@ -66,11 +66,39 @@ type placementRun struct {
 
 // RunPlacementSeed runs the random placement scenario of seed. trace may be nil.
 func RunPlacementSeed(seed uint64, trace io.Writer) Result {
+	return runPlacementSeed(seed, trace, api.ReplicaCount, (*placementRun).replaceNodes)
+}
+
+// RunVoterCountSeed is RunPlacementSeed with changes between three and five replicas instead of new nodes.
+func RunVoterCountSeed(seed uint64, trace io.Writer) Result {
+	return runPlacementSeed(seed, trace, api.MaxVoterCount, (*placementRun).changeVoterCounts)
+}
+
+// changeVoterCounts alternates the policy until the faults end.
+func (r *placementRun) changeVoterCounts() error {
+	for isLast := false; !isLast; {
+		isLast = r.Now >= r.EndTime
+		r.ReplicaCount = api.ReplicaCount + api.MaxVoterCount - r.ReplicaCount
+		ctx := r.Operator.Host.NewTimeoutContext(LivenessTimeout)
+		for isUpdated := false; !isUpdated; {
+			_, err := r.Operator.Admin.UpdatePolicy(ctx, func(policy *api.ClusterPolicy) { policy.ReplicaCount = uint32(r.ReplicaCount) })
+			if sleepErr := platform.FromContext(ctx).Sleep(ctx, r.DrawDuration(100*time.Millisecond, 2*time.Second)); sleepErr != nil {
+				return errors.Join(err, sleepErr)
+			}
+			isUpdated = err == nil
+		}
+		r.Counters["voter_count_changes"]++
+	}
+	return nil
+}
+
+// runPlacementSeed runs operate beside the faults, on at least minNodeCount nodes.
+func runPlacementSeed(seed uint64, trace io.Writer, minNodeCount int, operate func(*placementRun) error) Result {
 	return RunScenario(seed, trace, func(c *Cluster) {
 		r := &placementRun{RandomRun: &RandomRun{Injector: &Injector{Cluster: c}}}
 		r.DrawWorkload()
 		config := r.DrawClusterConfig()
-		nodeCount := config.NodeCount
+		nodeCount := max(config.NodeCount, minNodeCount)
 		config.NodeCount = DrawElement(r.Scheduler, 1, 2, nodeCount, nodeCount, nodeCount)
 		r.StartNodes(config)
 		r.joinUntil(nodeCount)
@@ -83,9 +111,9 @@ func RunPlacementSeed(seed uint64, trace io.Writer) Result {
 		for _, m := range r.Machines {
 			r.controllers = append(r.controllers, m.StartController(r.settings))
 		}
-		replacements := r.Operator.Host.StartTask(r.replaceNodes)
+		operations := r.Operator.Host.StartTask(func() error { return operate(r) })
 		r.RunWorkloadUnderFaults()
-		r.RequireSuccess("replace nodes", r.WaitForTask("the replacement of nodes", replacements))
+		r.RequireSuccess("change the cluster", r.WaitForTask("the changes of the cluster", operations))
 		r.stopControllers()
 		r.CheckResults()
 	})

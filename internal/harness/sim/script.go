@@ -39,6 +39,13 @@ func NewScriptConfig() ClusterConfig {
 	}
 }
 
+// NewFiveVoterConfig is NewScriptConfig with five nodes and five replicas.
+func NewFiveVoterConfig() ClusterConfig {
+	config := NewScriptConfig()
+	config.NodeCount, config.Policy = api.MaxVoterCount, &api.ClusterPolicy{ReplicaCount: api.MaxVoterCount}
+	return config
+}
+
 // RunScript runs body, and then requires the cluster to converge.
 func RunScript(t *testing.T, config ClusterConfig, body func(s *Script)) {
 	t.Helper()

@@ -85,6 +85,12 @@ func (m Message) IsFromLeader() bool {
 	return m.GetKind() == KindAppend || m.GetKind() == KindHeartbeat
 }
 
+// IsResponse reports whether the message answers a leader or a candidate.
+func (m Message) IsResponse() bool {
+	kind := m.GetKind()
+	return kind == KindAppendResponse || kind == KindHeartbeatResponse || kind == KindVoteResponse || kind == KindPreVoteResponse
+}
+
 // IsTransferVote reports whether the target of a planned switch asks for a vote.
 func (m Message) IsTransferVote() bool {
 	return m.GetKind() == KindVote && string(m.raft.Context) == transferContext

@@ -8,7 +8,8 @@
 //
 // Raft counts the voters of the applied descriptor. A descriptor names the generation and term of
 // the entry that changed its members, so a replica without a leader takes that entry's commit from
-// the directory. A move adds a learner, promotes it, and removes the source.
+// the directory. A move adds a learner, promotes it, and removes the source. The voter count
+// changes by moves without a source or a destination. The numbers below are for three replicas.
 //
 // A move has four voters for a while. If its source and destination share a zone, a quorum of
 // three would need that zone. Such a move uses Raft's joint configuration instead, in which any

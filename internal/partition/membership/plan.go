@@ -16,9 +16,9 @@ type NodeTable interface {
 
 // Policy is the cluster's configuration that applies to the members of a partition.
 type Policy struct {
-	// VoterCount is the number of voters outside a move.
-	VoterCount int
-	Nodes      NodeTable
+	// MaxVoterCount is the number of replicas to which a partition may grow.
+	MaxVoterCount int
+	Nodes         NodeTable
 }
 
 // Progress is what a leader knows about the logs of its followers.

@@ -37,6 +37,6 @@ func (p *planner) canPromoteEarly(learner FollowerProgress) bool {
 // needsJointQuorum reports whether learnerID would exceed the voter count, in the zone of the leaving voter.
 func (p *planner) needsJointQuorum(learnerID uint64) bool {
 	partition, zone := p.partition, p.policy.Nodes.GetNode(learnerID).GetZone()
-	return len(partition.Voters) == p.policy.VoterCount && partition.HasVoter(partition.Leaving) &&
+	return len(partition.Voters) == len(listStayingReplicas(partition)) && partition.HasVoter(partition.Leaving) &&
 		zone != "" && zone == p.policy.Nodes.GetNode(partition.Leaving).GetZone()
 }

@@ -40,6 +40,13 @@ func (c *Confirmations) CompleteRound(round uint64) {
 	}
 }
 
+// RestartRounds lets all waiting callbacks wait for the next round instead.
+func (c *Confirmations) RestartRounds() {
+	for index := range c.waiting {
+		c.waiting[index].round, c.needsRound = c.lastRound+1, true
+	}
+}
+
 // HasCallbacks reports whether any callback waits.
 func (c *Confirmations) HasCallbacks() bool { return len(c.waiting) > 0 }
 

@@ -17,6 +17,15 @@
 // sole voter asks witnesses instead: its learners and the nodes at its join addresses. All this is
 // safe only if the node's previous process is never heard again (package processepoch).
 //
+// # Five voters
+//
+// If every configuration that may be committed has five voters or more, each round of a recovery may
+// omit one of them (api.QuorumPolicy). That one may be a leader or a candidate that has counted a
+// forgotten acknowledgement or vote. The rest of its quorum then includes a voter that has synced
+// the new recovery count. The caller must therefore send all known counts with each Raft message of
+// such a partition, and discard what a voter has contributed under a lower count. See
+// journal/five-replicas-model.md.
+//
 // # Lost data
 //
 // The answers prove nothing if their senders have lost data too. A replica that starts empty, runs

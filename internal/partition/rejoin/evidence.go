@@ -16,12 +16,12 @@ const (
 	learnerTimeout = 5 * time.Second
 )
 
-// awaitEvidence requires the replies of all voters. It reports whether the recovery must still
+// awaitEvidence requires the replies of the first round. It reports whether the recovery must still
 // wait, and which learners have not answered. Three intact voters without learners do not wait.
 func (m *Machine) awaitEvidence() (learnerIDs []uint64, isWaiting bool) {
 	newest, logs, hasLostData := m.recovery.newest, m.listKnownLogs(), false
 	for _, id := range newest.Voters {
-		if !logs[id].GetIsRecovering() {
+		if isOmitted := logs[id] == nil && !slices.Contains(m.recovery.abandonedIDs, id); !isOmitted && !logs[id].GetIsRecovering() {
 			return nil, false
 		}
 		hasLostData = hasLostData || logs[id].GetMarked()

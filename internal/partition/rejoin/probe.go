@@ -84,7 +84,7 @@ func (m *Machine) RecordReply(fromNodeID uint64, reply *api.RecoveryReply) (isRe
 func (m *Machine) ContinueAfterReply(reply *api.RecoveryReply, isNewer bool) {
 	if m.recovery.lostVoters != nil {
 		m.advanceRecovery()
-	} else if isNewer || len(reply.Pending) > 0 || len(m.listUnansweredVoters()) == 0 {
+	} else if unanswered := m.listUnansweredVoters(); isNewer || len(reply.Pending) > 0 || len(unanswered) == 0 || m.canEndRoundWithout(unanswered) {
 		m.SendProbes()
 	}
 }

@@ -13,8 +13,8 @@ import (
 //
 // Invariant: a value leaves its node only once it is durable there, so no crash looks like lost data.
 //
-// Invariant: a recovery ends only once all voters have synced its count, so each of them
-// detects a copy of the disk from before that recovery.
+// Invariant: a recovery ends only once all voters, or all but one of five, have synced its count, so
+// each of those detects a copy of the disk from before that recovery.
 
 const (
 	// initialIndex is the applied index of a new partition. A child of a split may

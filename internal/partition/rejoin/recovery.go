@@ -88,6 +88,10 @@ func (m *Machine) listUnansweredVoters() []uint64 {
 // isCurrentReply reports whether the reply of nodeID is of the current round and, in the second,
 // accounts for all its known recoveries.
 func (m *Machine) isCurrentReply(nodeID uint64, reply *api.RecoveryReply) bool {
+	if m.recovery.syncedCount != 0 && reply.SenderNonce == 0 && m.canOmitVoter() {
+		// A node without a replica has not stored the count, so it could not pass it on to an omitted voter.
+		return false
+	}
 	return m.recovery.syncedCount == 0 ||
 		reply.GetRecoveryCount() == m.recovery.syncedCount && reply.CheckedRecoveryCount >= m.log.Progress.FindEntry(nodeID).GetRecoveryCount()
 }
@@ -122,6 +126,11 @@ func (m *Machine) advanceRecovery() (unanswered []uint64) {
 		return m.listQueriedNodes()
 	}
 	unanswered, m.recovery.lostVoters = m.listUnansweredVoters(), nil
+	if m.canEndRoundWithout(unanswered) {
+		// Its reply to the first round must not be the floor, which no other voter might reach.
+		delete(m.recovery.replies, unanswered[0])
+		unanswered = nil
+	}
 	if _, unknownAddresses := m.listWitnesses(); len(unanswered) > 0 || len(unknownAddresses) > 0 {
 		return unanswered
 	}

@@ -11,6 +11,9 @@ const ClusterIdentity Feature = 2
 // ClusterPolicy stores and gossips an api.ClusterPolicy.
 const ClusterPolicy Feature = 4
 
+// FiveVoters lets a partition grow to five voters, whose Raft messages carry recovery counts.
+const FiveVoters Feature = 4
+
 // LossCounts puts the loss counts of the participants in prepare records and status queries.
 const LossCounts Feature = 4
 

@@ -590,9 +590,11 @@ type RaftMessage struct {
 	Marked bool `protobuf:"varint,10,opt,name=marked,proto3" json:"marked,omitempty"`
 	// From a leader: the voters that have not caught up since their promotion.
 	LaggingVoters []uint64 `protobuf:"varint,11,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
-	// From a leader: what it knows of each replica.
+	// From a leader, or with has_recovery_counts: what the sender knows of each replica.
 	Progress []*api.ReplicaProgress `protobuf:"bytes,14,rep,name=progress,proto3" json:"progress,omitempty"`
-	History  *logpb.History         `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
+	// progress has all recovery counts that the sender knows. The response to such a message must have them too.
+	HasRecoveryCounts bool           `protobuf:"varint,450,opt,name=has_recovery_counts,json=hasRecoveryCounts,proto3" json:"has_recovery_counts,omitempty"`
+	History           *logpb.History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	// In the response to a heartbeat. Builds without format version 3 omit it,
 	// and from that version on all omit an empty one.
 	Liveness      *LivenessReport `protobuf:"bytes,20,opt,name=liveness,proto3" json:"liveness,omitempty"`
@@ -670,6 +672,13 @@ func (x *RaftMessage) GetProgress() []*api.ReplicaProgress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetHasRecoveryCounts() bool {
+	if x != nil {
+		return x.HasRecoveryCounts
+	}
+	return false
 }
 
 func (x *RaftMessage) GetHistory() *logpb.History {
@@ -2016,7 +2025,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\v2\x16.handoffdb.NodeProcessR\x06source\x120\n" +
 	"\x05probe\x18\x03 \x01(\v2\x18.handoffdb.RecoveryProbeH\x00R\x05probe\x120\n" +
 	"\x05reply\x18\x04 \x01(\v2\x18.handoffdb.RecoveryReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\xdf\x02\n" +
+	"\x04body\"\x90\x03\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
@@ -2024,7 +2033,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x06marked\x18\n" +
 	" \x01(\bR\x06marked\x12%\n" +
 	"\x0elagging_voters\x18\v \x03(\x04R\rlaggingVoters\x126\n" +
-	"\bprogress\x18\x0e \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12,\n" +
+	"\bprogress\x18\x0e \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12/\n" +
+	"\x13has_recovery_counts\x18\xc2\x03 \x01(\bR\x11hasRecoveryCounts\x12,\n" +
 	"\ahistory\x18F \x01(\v2\x12.handoffdb.HistoryR\ahistory\x125\n" +
 	"\bliveness\x18\x14 \x01(\v2\x19.handoffdb.LivenessReportR\blivenessJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +

@@ -51,6 +51,7 @@ var plantedScenarios = []struct {
 	{"TestDroppedSplitSeeds", runDroppedSplitSeed, plantedDroppedSplitBugs},
 	{"TestSplitOffRowsSeeds", runSplitOffRowsSeed, plantedSplitOffRowsBugs},
 	{"TestSupersededLearnerSeeds", runSupersededLearnerSeed, plantedPromotionBugs},
+	{"TestForgottenAcknowledgementSeeds", runForgottenAcknowledgementSeed, plantedRecoveryCountBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},
 	{"TestSnapshotOrderSeeds", runSnapshotOrderSeed, plantedCutBugs},
 }

@@ -1,6 +1,4 @@
 /*
- * Specifies a design that the product does not implement yet: see journal/five-replicas-model.md.
- *
  * The replies that end a recovery while the voters change between three and five, with one old or
  * empty disk at a time. Every log is a prefix of one sequence, which a SEQUENCE_* macro selects.
  * A replica counts the voters of the last change that it knows to be committed. Terms are not
@@ -11,7 +9,7 @@
 #include "properties.pml"
 
 #define DURABILITY   1 /* no leader lacks a committed entry */
-#define AVAILABILITY 2 /* a recovery needs neither one of five voters, nor nodes 3 and 4 once 4 is demoted */
+#define AVAILABILITY 2 /* a recovery can omit any one of five voters, unless a change is pending */
 
 /* get_voters is the set of voters after the entry at index, with one bit per node. */
 #if defined(SEQUENCE_GROW)
@@ -29,6 +27,14 @@
 #define get_voters(index) (index < 1 -> 31 : (index < 2 -> 15 : (index < 3 -> 7 : (index < 4 -> 15 : 31))))
 #endif
 
+#if defined(BUG_ONE_OF_FOUR_OPTIONAL)
+#define MIN_VOTERS_FOR_QUORUM 4
+#elif defined(BUG_ALL_VOTERS_ASKED)
+#define MIN_VOTERS_FOR_QUORUM 6
+#else
+#define MIN_VOTERS_FOR_QUORUM 5
+#endif
+
 #define NODE_COUNT 5
 #define NOBODY 5
 #define ALL_NODES 31
@@ -43,7 +49,7 @@ byte floor;
 byte stale_match;      /* the acknowledgement that the leader has from before the restart */
 byte informed_nodes;   /* those that synced the new recovery count, while stale_match is set */
 byte choice;
-hidden byte i, nodes, newest_change, newest_last, possible_voters, is_sufficient;
+hidden byte i, nodes, newest_change, newest_last, possible_voters, optional_count, is_sufficient;
 
 #define get_max(a, b) ((a) > (b) -> (a) : (b))
 #define get_min(a, b) ((a) < (b) -> (a) : (b))
@@ -71,7 +77,7 @@ inline find_change(index) {
 
 inline discard_stale_match() { stale_match = 0; informed_nodes = 0 }
 
-/* Sets is_sufficient if, in each configuration that may be committed, the nodes outside replies are no majority. */
+/* Sets is_sufficient if replies has all possible voters, or all but one while each possible configuration has five. */
 inline evaluate_replies(replies) {
 	newest_change = change[n]; newest_last = last[n];
 #ifndef BUG_ONLY_OWN_CONFIGURATIONS
@@ -88,27 +94,21 @@ inline evaluate_replies(replies) {
 #ifdef BUG_ONLY_NEWEST_CONFIGURATION
 	newest_change = newest_last;
 #endif
-	is_sufficient = 1; possible_voters = 0;
+	optional_count = 1; possible_voters = 0;
 	for (i : newest_change .. newest_last) {
-		test_majority(~(replies), i);
+		voters = get_voters(i);
 		possible_voters = possible_voters | voters;
-#if defined(BUG_ALL_VOTERS_ASKED)
-		is_majority = (present_voters & ~(1 << n)) != 0;
-#elif defined(BUG_ONE_VOTER_ALWAYS_OPTIONAL)
-		is_majority = count_bits(present_voters) > 2;
-#endif
-		is_sufficient = is_sufficient && !is_majority
+		optional_count = optional_count && count_bits(voters) >= MIN_VOTERS_FOR_QUORUM
 	}
-	skip
+	voters = possible_voters & ~((replies) | 1 << n);
+	is_sufficient = count_bits(voters) <= optional_count
 }
 
 inline finish_recovery(replies) {
 	is_recovering = 0;
-#ifndef BUG_FLOOR_BELOW_KNOWN_COMMIT
-	floor = newest_change;
-#endif
+	voters = get_voters(newest_change);
 	for (i : 0 .. NODE_COUNT - 1) {
-		if :: has_bit(replies & possible_voters, i) -> floor = get_max(floor, last[i]) :: else fi
+		if :: has_bit(replies & voters, i) -> floor = get_max(floor, last[i]) :: else fi
 	}
 	if :: stale_match == 0 || has_bit(replies, leader) -> discard_stale_match() :: else -> informed_nodes = replies fi
 }
@@ -148,11 +148,9 @@ inline commit_entry(index) {
 }
 
 inline check_availability() {
-	evaluate_replies(7 & ~(1 << n));
-	check(AVAILABILITY, is_sufficient || n > 2 || has_bit(possible_voters, 4));
 	for (nodes : 0 .. NODE_COUNT - 1) {
 		evaluate_replies(ALL_NODES & ~(1 << n | 1 << nodes));
-		check(AVAILABILITY, is_sufficient || get_voters(newest_change) != ALL_NODES)
+		check(AVAILABILITY, is_sufficient || get_voters(newest_change) != ALL_NODES || newest_last > newest_change)
 	}
 	skip
 }

@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+)
+
+// waitForVoterCount waits until every partition has voterCount voters among replicaCount replicas.
+func (c *loadedCluster) waitForVoterCount(voterCount, replicaCount int) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("all partitions have %d voters", voterCount), func() bool {
+		return !slices.ContainsFunc(append(c.listPartitions(), c.locatePartition(api.MetadataPartitionID)), func(route *api.Route) bool {
+			return len(route.Partition.Voters) != voterCount || len(route.Partition.ListReplicas()) != replicaCount
+		})
+	})
+}
+
+func startFiveVoterCluster(t *testing.T) *loadedCluster {
+	return startLoadedCluster(t, localcluster.Options{NodeCount: 5, Policy: &api.ClusterPolicy{ReplicaCount: 5}})
+}
+
+func TestReplicaCountChangesUnderPayments(t *testing.T) {
+	c := startLoadedCluster(t, localcluster.Options{NodeCount: 5})
+	for _, count := range []int{5, 3} {
+		_, err := c.admin.UpdatePolicy(c.ctx, func(policy *api.ClusterPolicy) { policy.ReplicaCount = uint32(count) })
+		c.requireSuccess(err)
+		c.waitForVoterCount(count, count)
+		c.waitForPayments()
+	}
+}
+
+func TestFiveVotersServeAfterCrashOfAllWithOneDead(t *testing.T) {
+	c := startFiveVoterCluster(t)
+	for id := range uint64(5) {
+		c.requireSuccess(c.Kill(id + 1))
+	}
+	for id := range uint64(4) {
+		c.requireSuccess(c.Restart(id + 1))
+	}
+	c.waitForPayments()
+}
+
+func TestFiveVotersServeAfterCrashDuringUpgrade(t *testing.T) {
+	c := startFiveVoterCluster(t)
+	c.requireSuccess(c.Terminate(5))
+	c.waitForVoterCount(4, 5)
+	c.requireSuccess(c.Kill(4))
+	c.waitForVoterCount(3, 5)
+	c.requireSuccess(c.Restart(5))
+	c.waitForVoterCount(4, 5)
+}

@@ -1,0 +1,32 @@
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// A recovery prefers the replies of all voters, which can reveal a second old disk. These are the
+// ages from which it omits an unhealthy voter, and any voter. No peer is healthy at a start.
+const (
+	omitUnhealthyTickCount = 3
+	omitHealthyTickCount   = 20
+)
+
+func (m *Machine) canOmitVoter() bool {
+	return len(m.recovery.newest.Voters) >= api.MaxVoterCount && api.DeriveQuorumPolicy(m.recovery.newest, m.listKnownLogs()).CanOmitVoter()
+}
+
+// canEndRoundWithout reports whether the current round has a quorum although unansweredIDs are missing.
+func (m *Machine) canEndRoundWithout(unansweredIDs []uint64) bool {
+	if len(unansweredIDs) != 1 || !m.canOmitVoter() || slices.ContainsFunc(m.recovery.abandonedIDs, m.recovery.newest.HasReplica) {
+		return false
+	}
+	minTickCount := omitUnhealthyTickCount
+	if m.service.GetView()[unansweredIDs[0]].IsHealthy() {
+		minTickCount = omitHealthyTickCount
+	}
+	logs := m.listKnownLogs()
+	delete(logs, unansweredIDs[0])
+	return m.recovery.tickCount >= minTickCount && api.FindLostVoters(m.recovery.newest, logs) == nil
+}
