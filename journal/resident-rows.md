@@ -37,3 +37,15 @@ times as much log on one or two cores, which was not timed. Removing the limit o
 512 rows. In the first, table lookups fell only from 31 to 15 s, and the loader got 4 s of CPU in 52 s. The likely cause is
 that each yield waits for a busy loop's whole time slice. A flush must not starve like that, so flushes do not yield, and a
 load yields after 4,096 rows.
+
+## Removed after the cluster runs
+
+Commits d1c61a72 (loaded ranges) and c9d43681 (larger memtables) are reverted. With `bench payments --accounts 6000000 --partitions 150 --server-cores 1 --hot-payee-rate 20 --duration 60s`, one run each on a busy machine:
+
+| Build | CPU per payment, µs | p99, ms | Slowest, ms | Memory, MB | Disk bytes per payment |
+|---|--:|--:|--:|--:|--:|
+| Before both | 200 | 100 | 302 | 431 | 6,919 |
+| With both | 199 | 130 | 1,783 | 1,473 | 6,916 |
+| With both, switches and concurrent builds | 222 | 254 | 5,382 | 1,392 | 7,433 |
+
+The cause of the tail is unknown. Flushes and ingestions wait for `rowCache.mutex`, which a load holds across disk reads. Full size on an idle machine was not run, and may still show a gain.

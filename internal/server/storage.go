@@ -31,7 +31,7 @@ func (s *Server) openStorage(disk *diskMonitor) error {
 		return err
 	}
 	s.store, err = engine.OpenPebble(s.directory.GetStatePath(), engine.PebbleOptions{
-		CacheBytes: s.config.CacheBytes, MemtableBytes: memtableBytes, DiskBytes: disk.totalBytes.Load(), PreloadedSpan: storage.MakeUserRowSpan(),
+		CacheBytes: s.config.CacheBytes, MemtableBytes: memtableBytes, DiskBytes: disk.totalBytes.Load(),
 		Logger: s.logger, Fatal: s.exitOnError, Space: disk, OpenFileCount: s.limits.engineFileCount,
 		ManifestMarker: marker, CheckContent: func(content engine.Getter) error { return s.openLog(content, disk) },
 	})

@@ -245,6 +245,3 @@ func ReadValues[T any](rows *Rows, stepBytes int, keys []T, read func(T) *api.Va
 	}
 	return values
 }
-
-// MakeUserRowSpan returns the engine keys of the rows of all partitions but the metadata partition.
-func MakeUserRowSpan() engine.Span { return makePrefixSpan(makeRowKey(tableUser, nil)) }

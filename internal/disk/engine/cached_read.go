@@ -45,16 +45,10 @@ func (p *Pebble) Probe(key []byte) (valueBytes int, isCached bool) {
 	if valueBytes, isKnown := p.buffer.getValueBytes(key); isKnown {
 		return valueBytes, true
 	}
-	hash := hashKey(key)
-	if valueBytes, found := p.rows.values.getValueBytes(hash, key); found || p.rows.isAbsent(hash, key) {
-		return valueBytes, true
-	}
 	isCached = true
-	value, _ := p.rows.values.get(hash, key, func() ([]byte, bool) {
+	value, _ := p.values.get(key, func(key []byte) ([]byte, bool) {
 		value, result := p.tables.lookUpKey(cachedOnlyContext, key)
-		if isCached = result != lookupUnsupported; result == lookupFound {
-			p.loader.recordMiss(key, value, true) // Get records any other result.
-		}
+		isCached = result != lookupUnsupported
 		return value, result == lookupFound
 	})
 	return len(value), isCached

@@ -79,9 +79,6 @@ func newPebbleSubject(t *rapid.T, fileSystem *vfs.MemFS) subject {
 		maxBatchFlushBytes: rapid.SampledFrom([]int{1, 0}).Draw(t, "maxBatchFlushBytes"),
 		ingestionFileBytes: smallTableOptions.ingestionFileBytes,
 		fileSystem:         fileSystem,
-		PreloadedSpan:      fullSpan,
-		missSampleInterval: rapid.SampledFrom([]int{1, 0}).Draw(t, "missSampleInterval"),
-		rangeRowCount:      rapid.SampledFrom([]int{2, 0}).Draw(t, "rangeRowCount"),
 	})
 	return subject{
 		Engine: engine,
@@ -202,21 +199,6 @@ func (m *conformanceMachine) Compact(t *rapid.T) {
 	if engine, ok := m.engine.Engine.(*Pebble); ok {
 		if err := engine.database.Compact(t.Context(), firstKey, append(keyGenerator.Draw(t, "end"), 0), false); err != nil {
 			t.Fatalf("Compact: %v", err)
-		}
-	}
-}
-
-func (m *conformanceMachine) LoadRange(t *rapid.T) {
-	if engine, ok := m.engine.Engine.(*Pebble); ok {
-		engine.loader.loadRange(keyGenerator.Draw(t, "start"))
-	}
-}
-
-// GetAllKeys finds any key that a cache or a filter misreports.
-func (m *conformanceMachine) GetAllKeys(t *rapid.T) {
-	for key, expected := range m.getContent() {
-		if value, found := m.engine.Get([]byte(key)); !found || string(value) != expected {
-			t.Fatalf("Get(%q) = %.8q, %t, expected %.8q", key, value, found, expected)
 		}
 	}
 }

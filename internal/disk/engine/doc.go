@@ -25,12 +25,7 @@
 //
 // # Point reads
 //
-// A read consults the memtables, a cache of small values, the filter of its key range if that is
-// loaded, and then Pebble's table files directly. The tables' filters and indexes stay in memory, so
-// a row costs one file read and an absent key none. Pebble's block cache is small, and serves only
-// scans and large values.
-//
-// Where reads often reach the tables, a background scan loads the surrounding range: its small
-// values, and one filter of all its keys. Each flush updates both, and an ingestion drops them
-// within its spans. Loads end once the cache is full.
+// A read consults the memtables, then a cache of recently read values, and then Pebble's table files
+// directly. The tables' filters and indexes stay in memory, so a row costs one file read and an
+// absent key none. Pebble's block cache is small, and serves only scans and large values.
 package engine

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -99,6 +100,25 @@ func (m *memtable) findSlot(key []byte, hash uint64) (slot *atomic.Uint64, conte
 	}
 }
 
+// listNewestRecords yields the offset of each key's newest record, in no order, and in
+// groups that are already in the CPU's cache. The memtable must be frozen.
+func (m *memtable) listNewestRecords() iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		offsets := make([]uint32, 0, prefetchCount)
+		for index := range m.slots {
+			if content := m.slots[index].Load(); content != 0 {
+				offsets = append(offsets, uint32(content)-1)
+			}
+			if len(offsets) == prefetchCount || index == len(m.slots)-1 {
+				if m.records.prefetchKeys(offsets); !yield(offsets) {
+					return
+				}
+				offsets = offsets[:0]
+			}
+		}
+	}
+}
+
 // memtableView is the immutable content of a memtable at one time.
 type memtableView struct {
 	table *memtable
@@ -149,7 +169,7 @@ func (v *memtableView) estimateSize(span Span) (byteCount uint64) {
 		}
 	}
 	for _, offset := range v.largeOffsets {
-		if span.containsKey(v.table.records.getKey(offset)) {
+		if key := v.table.records.getKey(offset); bytes.Compare(span.Start, key) <= 0 && bytes.Compare(key, span.End) < 0 {
 			rowBytes, _ := measureRow(offset)
 			byteCount += uint64(rowBytes)
 		}

@@ -16,15 +16,14 @@ import (
 // stagingDirectoryName is the subdirectory for the files of open ingestions.
 const stagingDirectoryName = "staging"
 
-// Pebble is the Engine on disk. A Get consults buffer, rows and tables, in that order.
+// Pebble is the Engine on disk. A Get consults buffer, values and tables, in that order.
 type Pebble struct {
 	options *PebbleOptions
 	// fileSystem is that of options, as the database sees it.
 	fileSystem vfs.FS
 	database   *pebble.DB
 	buffer     *writeBuffer
-	rows       *rowCache
-	loader     *rangeLoader
+	values     *valueCache
 	tables     *tableIndex
 	levels     *levelWatcher
 	// slowScans tells collectGarbage that an iterator has passed many deletions in memtables.
@@ -75,18 +74,16 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	if err := errors.Join(p.fileSystem.RemoveAll(p.stagingDirectory), p.fileSystem.MkdirAll(p.stagingDirectory, 0o755)); err != nil {
 		return nil, errors.Join(fmt.Errorf("reset %s: %w", p.stagingDirectory, err), p.database.Close())
 	}
-	if p.rows, err = newRowCache(int(options.CacheBytes / valueCacheDivisor)); err != nil {
+	if p.values, err = newValueCache(int(options.CacheBytes / valueCacheDivisor)); err != nil {
 		return nil, errors.Join(err, p.database.Close())
 	}
 	p.writerOptions = databaseOptions.MakeWriterOptions(0, p.database.TableFormat())
 	p.tables = newTableIndex(p.database, directory, databaseOptions, &options)
 	p.tables.refresh()
-	p.loader = newRangeLoader(p)
 	p.buffer.start(p.writeMemtable)
 	var ctx context.Context
 	ctx, p.stopWorkers = context.WithCancel(context.Background())
 	p.workers.Go(func() { p.levels.watchLevels(ctx, p.database, p.tables) })
-	p.workers.Go(func() { p.loader.handleMisses(ctx) })
 	p.workers.Go(func() { p.collectGarbage(ctx) })
 	p.workers.Go(func() { splitter.splitTables(ctx, p.database, p.options) })
 	return p, nil
@@ -113,7 +110,7 @@ func (p *Pebble) Close() error {
 	p.workers.Wait()
 	p.buffer.close()
 	p.tables.close()
-	return errors.Join(p.database.Close(), p.rows.values.close())
+	return errors.Join(p.database.Close(), p.values.close())
 }
 
 // Get implements Engine.
@@ -121,14 +118,7 @@ func (p *Pebble) Get(key []byte) ([]byte, bool) {
 	if value, found, isKnown := p.buffer.getValue(key); isKnown {
 		return value, found
 	}
-	hash := hashKey(key)
-	return p.rows.values.get(hash, key, func() (value []byte, found bool) {
-		if !p.rows.isAbsent(hash, key) {
-			value, found = p.readStoredValue(key)
-			p.loader.recordMiss(key, value, found)
-		}
-		return value, found
-	})
+	return p.values.get(key, p.readStoredValue)
 }
 
 // NewBatch implements Engine.
@@ -147,7 +137,7 @@ func (p *Pebble) isUrgent() bool { return p.IsBacklogged() || p.buffer.isFlushUr
 
 // GetCacheBytes returns the memory that the caches and memtables take now.
 func (p *Pebble) GetCacheBytes() int64 {
-	return p.buffer.pool.residentBytes.Load() + p.rows.getUsedBytes() + p.tables.residentBytes.Load()
+	return p.buffer.pool.residentBytes.Load() + p.values.getUsedBytes() + p.tables.residentBytes.Load()
 }
 
 // GetMaxUnflushedBytes returns the size of two memtables at the current rate of writes.

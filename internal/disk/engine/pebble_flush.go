@@ -6,7 +6,6 @@ import (
 	"errors"
 	"iter"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,46 +24,21 @@ type bufferedWrite struct {
 	isDelete   bool
 }
 
-// sortedMemtable is what a flush stores: the deleted spans of a memtable, and the writes that follow them.
-type sortedMemtable struct {
-	table   *memtable
-	deleted deletedSpans
-	// offsets ascends strictly by key.
-	offsets []uint32
-}
-
-func (v memtableView) sortWrites() sortedMemtable {
-	offsets := mergeRuns(v.table, v.runs).offsets
-	if len(v.deleted) > 0 {
-		offsets = slices.DeleteFunc(offsets, func(offset uint32) bool { return v.deleted.deletesRecord(v.table.records.getKey(offset), offset) })
-	}
-	return sortedMemtable{v.table, v.deleted, offsets}
-}
-
-func (m sortedMemtable) getWrite(offset uint32) bufferedWrite {
-	value, found := m.table.records.getValue(offset)
-	return bufferedWrite{m.table.records.getKey(offset), value, !found}
-}
-
-// listWrites yields the writes in key order.
-func (m sortedMemtable) listWrites() iter.Seq[bufferedWrite] {
+// listWrites yields, in key order, the writes that follow the view's deleted spans.
+func (v memtableView) listWrites() iter.Seq[bufferedWrite] {
 	return func(yield func(bufferedWrite) bool) {
-		defer runtime.KeepAlive(m.table)
-		for offsets := range slices.Chunk(m.offsets, prefetchCount) {
-			m.table.records.prefetchRecords(offsets)
-			for _, offset := range offsets {
-				if !yield(m.getWrite(offset)) {
-					return
-				}
+		defer runtime.KeepAlive(v.table)
+		for merger := newRunMerger([]memtableView{v}, nil); merger.hasRecord(); merger.skipKey() {
+			if value, found := merger.getValue(); !merger.isInDeletedSpan() && !yield(bufferedWrite{merger.getKey(), value, !found}) {
+				return
 			}
 		}
 	}
 }
 
-// writeMemtable stores frozen in the database, atomically and durably. It then updates the row
+// writeMemtable stores view in the database, atomically and durably. It then updates the value
 // cache, which no Get of these keys consults until the memtable is dropped.
-func (p *Pebble) writeMemtable(frozen memtableView) {
-	view := frozen.sortWrites()
+func (p *Pebble) writeMemtable(view memtableView) {
 	p.reclaimBeforeFlush(context.Background(), view.table.usedBytes)
 	if view.table.usedBytes <= p.options.maxBatchFlushBytes || view.table.hasMostlySeparatedValues() {
 		p.options.checkError("flush", p.commitMemtable(view))
@@ -75,12 +49,12 @@ func (p *Pebble) writeMemtable(frozen memtableView) {
 		}
 	}
 	p.tables.refresh()
-	p.rows.applyFlush(view)
+	p.values.applyMemtable(view)
 }
 
 // commitMemtable copies view into one batch. Only Pebble's own flush moves large values to
 // blob files, and it needs fewer syncs than an ingestion.
-func (p *Pebble) commitMemtable(view sortedMemtable) (err error) {
+func (p *Pebble) commitMemtable(view memtableView) (err error) {
 	batch := p.database.NewBatchWithSize(view.table.usedBytes)
 	for _, span := range view.deleted {
 		err = errors.Join(err, batch.DeleteRange(span.Start, span.End, nil))
@@ -99,7 +73,7 @@ func (p *Pebble) commitMemtable(view sortedMemtable) (err error) {
 }
 
 // ingestMemtable writes view as tables, without a copy in memory.
-func (p *Pebble) ingestMemtable(view sortedMemtable) error {
+func (p *Pebble) ingestMemtable(view memtableView) error {
 	tables := &flushedTables{engine: p, deleted: view.deleted, oldBoundaries: p.flushBoundaries, minTableBytes: uint64(view.table.usedBytes/maxAlignedTableCount + 1)}
 	err := tables.writeTables(view)
 	if err == nil {
@@ -131,7 +105,7 @@ type flushedTables struct {
 	firstByte byte
 }
 
-func (t *flushedTables) writeTables(view sortedMemtable) (err error) {
+func (t *flushedTables) writeTables(view memtableView) (err error) {
 	if err := t.startTable(); err != nil {
 		return err
 	}

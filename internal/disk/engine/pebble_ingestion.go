@@ -154,7 +154,9 @@ func (i *pebbleIngestion) Commit() {
 	i.engine.Flush()
 	options.checkError("ingest", i.engine.database.Ingest(context.Background(), i.paths))
 	i.engine.tables.refresh()
-	i.engine.rows.invalidateSpans(i.spans)
+	for _, span := range i.spans {
+		i.engine.values.invalidateSpan(span)
+	}
 	i.paths = nil
 }
 

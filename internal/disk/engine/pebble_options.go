@@ -37,6 +37,9 @@ const (
 	// maxBlobReferenceDepth is the number of overlapping blob files beyond which a compaction
 	// copies its values. A lower depth rewrites more values.
 	maxBlobReferenceDepth = 100
+	// maxCompactionCount bounds concurrent compactions, which also never take
+	// more than half of the cores from the event loops.
+	maxCompactionCount = 3
 	// maxTableBytes bounds the work and the free space that one compaction takes.
 	maxTableBytes, tablesPerMemtable = 16 << 20, 16
 	// Pebble keeps half of PebbleOptions.OpenFileCount open, within these bounds. Point reads
@@ -56,8 +59,6 @@ type PebbleOptions struct {
 	// DiskBytes, if not 0, is the size of the disk. A small one gets smaller compactions.
 	// Ingestions leave its reserve free.
 	DiskBytes int64
-	// PreloadedSpan holds the keys whose neighbours are loaded into memory where point reads are frequent.
-	PreloadedSpan Span
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Fatal receives I/O errors and corruption, on any goroutine, and ends the
@@ -81,8 +82,6 @@ type PebbleOptions struct {
 	garbageCheckInterval time.Duration
 	observeCompaction    func(pebble.CompactionInfo)
 	blobRewriteAge       time.Duration
-	missSampleInterval   int
-	rangeRowCount        int
 }
 
 func (o PebbleOptions) applyDefaults() PebbleOptions {
@@ -91,8 +90,6 @@ func (o PebbleOptions) applyDefaults() PebbleOptions {
 	o.maxBatchFlushBytes = cmp.Or(o.maxBatchFlushBytes, maxBatchFlushBytes)
 	o.garbageCheckInterval = cmp.Or(o.garbageCheckInterval, garbageCheckInterval)
 	o.blobRewriteAge = cmp.Or(o.blobRewriteAge, blobRewriteAge)
-	o.missSampleInterval = cmp.Or(o.missSampleInterval, missSampleInterval)
-	o.rangeRowCount = cmp.Or(o.rangeRowCount, rangeRowCount)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Space = cmp.Or[SpaceMonitor](o.Space, unmonitoredSpace{})
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, 2*maxPebbleFileCount)
@@ -113,12 +110,11 @@ func (o *PebbleOptions) getSublevelCount() int {
 }
 
 // getCompactionCountRange allows one compaction while space is low, since two that each fit can both fail.
-// Otherwise compactions that are behind may take half of the cores.
 func (o *PebbleOptions) getCompactionCountRange() (minCount, maxCount int) {
 	if o.Space.IsSpaceLow() {
 		return 1, 1
 	}
-	return 1, max(runtime.GOMAXPROCS(0)/2, 1)
+	return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
 }
 
 // getMaxBlobReferenceDepth lets no compaction copy values while space is low. The copies would

@@ -23,10 +23,6 @@ func (s Span) isEmpty() bool {
 	return bytes.Compare(s.getStartKey(), s.End) >= 0
 }
 
-func (s Span) containsKey(key []byte) bool {
-	return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0
-}
-
 // clone returns a deep copy whose start is a key.
 func (s Span) clone() Span {
 	return Span{Start: bytes.Clone(s.getStartKey()), End: bytes.Clone(s.End)}

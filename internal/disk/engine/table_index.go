@@ -155,16 +155,6 @@ func (x *tableIndex) lookUpKey(ctx context.Context, key []byte) (value []byte, r
 	return nil, lookupAbsent
 }
 
-// findOldestTableStart returns the start of the oldest table whose range contains key, or else key.
-func (x *tableIndex) findOldestTableStart(key []byte) []byte {
-	for _, layer := range slices.Backward(x.current.Load().layers) {
-		if index := countTablesBefore(layer, key); index < len(layer) && layer[index].containsKey(key) {
-			return layer[index].Start
-		}
-	}
-	return key
-}
-
 func countTablesBefore(layer []indexedTable, key []byte) int {
 	return sort.Search(len(layer), func(index int) bool { return bytes.Compare(layer[index].End, key) > 0 })
 }

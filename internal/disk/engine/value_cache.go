@@ -2,62 +2,78 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"math"
-	"math/bits"
+	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// valueShardCount makes it rare that a shard is written during a read of Pebble, whose
-	// result then cannot be cached. With 40 million rows, a shard's slots double within about 3 ms.
-	valueShardCount = 256
-	// With one slot per cacheBytesPerSlot to twice that, the slots suffice for rows of 100 bytes.
-	cacheBytesPerSlot = 48
-	// maxInvalidationCount bounds the spans that a hit is compared with.
-	maxInvalidationCount = 512
+	// valueShardCount makes it rare that a shard is written during a read of Pebble,
+	// whose result then cannot be cached.
+	valueShardCount = 64
+	// maxRecordBytes keeps large values from evicting the small ones, for which a read
+	// of Pebble costs the most per byte.
+	maxRecordBytes = 1 << 10
+	// A record is the 16-bit lengths of its key and value, followed by both.
+	recordHeaderBytes = 2 + 2
+	// One slot per ringBytesPerSlot gives a record of a 100-byte row four, so few keys collide.
+	ringBytesPerSlot = 32
+	// A slot holds a position above tagBits of its key's hash, which save a miss the read
+	// of another key's record.
+	tagBits = 8
 )
 
-var keySeed = maphash.MakeSeed()
-
-// keyHash selects a key's shard with its lower half, and its slot with the upper one, the tag.
-type keyHash uint64
-
-func hashKey(key []byte) keyHash { return keyHash(maphash.Bytes(keySeed, key)) }
-
-func (h keyHash) getTag() uint32 { return uint32(h >> 32) }
-
-// valueCache holds the database's current values of some keys, and evicts the oldest. It is
-// safe for concurrent use, except that calls of invalidateSpan exclude each other.
-// See journal/resident-rows.md.
+// valueCache holds the current values of recently read keys, and evicts the oldest.
+// It is safe for concurrent use. See journal/engine.md.
 //
 // Invariant: every write to the database is followed by update or invalidateSpan.
 // Otherwise get would return a stale value.
 type valueCache struct {
 	// memory is outside Go's heap, where the garbage collector would double its cost.
 	memory []byte
+	seed   maphash.Seed
 	shards [valueShardCount]valueShard
-	// The offsets of invalidSpans number the invalidations from 0 to invalidationCount-1.
-	invalidSpans      deletedSpans
-	invalidationCount uint32
+}
+
+type valueShard struct {
+	mutex sync.Mutex
+	// ring holds the records. The one at a position begins at position % len(ring).
+	ring []byte
+	// slots holds the position of the latest record for each hash of a key, or 0.
+	// Only the first slotCount, a power of two, are in use, so that few keys take few pages.
+	slots     []atomic.Uint64
+	slotCount atomic.Uint64
+	// slotCount doubles beyond this many bytes of records per slot. The shards differ in it,
+	// so they do not all copy their slots at once.
+	maxBytesPerSlot uint64
+	// end is the position of the next record. It starts at 1 and only increases.
+	end uint64
+	// writeCount counts the calls of update and invalidateSpan.
+	writeCount uint64
+	// invalidatedPositions holds, for each first byte of a key, the position up to
+	// which records are invalid.
+	invalidatedPositions [math.MaxUint8 + 1]uint64
 }
 
 // newValueCache returns a cache that takes up to about byteCount bytes.
 func newValueCache(byteCount int) (*valueCache, error) {
-	shardBytes := min(max(byteCount/valueShardCount, maxRecordBytes+minSlotCount*slotBytes), math.MaxInt32) / slotBytes * slotBytes
-	ringBytes := shardBytes - slotBytes<<(bits.Len(uint(shardBytes/cacheBytesPerSlot))-1)
+	ringBytes := max(byteCount/valueShardCount/(ringBytesPerSlot+slotBytes)*ringBytesPerSlot, maxRecordBytes)
+	shardBytes := ringBytes + ringBytes/ringBytesPerSlot*slotBytes
 	memory, err := mapMemory(valueShardCount * shardBytes)
 	if err != nil {
 		return nil, fmt.Errorf("create value cache: %w", err)
 	}
-	cache := &valueCache{memory: memory}
+	cache := &valueCache{memory: memory, seed: maphash.MakeSeed()}
 	for index := range cache.shards {
-		const minLoadPercent, loadPercentRange = 65, 15
 		region := memory[index*shardBytes:][:shardBytes]
-		cache.shards[index] = valueShard{ring: region[:ringBytes], slots: castToSlots(region[ringBytes:]), maxLoadPercent: minLoadPercent + index%loadPercentRange}
-		cache.shards[index].slotCount.Store(minSlotCount)
+		cache.shards[index] = valueShard{ring: region[:ringBytes], slots: castToSlots(region[ringBytes:]), end: 1, maxBytesPerSlot: uint64(ringBytesPerSlot/2 + index*ringBytesPerSlot/2/valueShardCount)}
+		cache.shards[index].slotCount.Store(maxRecordBytes / ringBytesPerSlot)
 	}
 	return cache, nil
 }
@@ -68,115 +84,133 @@ func (c *valueCache) getUsedBytes() (byteCount int64) {
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
-		byteCount += int64(min(shard.end, uint64(len(shard.ring)))) + int64(shard.slotCount.Load())*slotBytes
+		byteCount += int64(min(shard.end, uint64(len(shard.ring))) + shard.slotCount.Load()*slotBytes)
 		shard.mutex.Unlock()
 	}
 	return byteCount
 }
 
-// getCapacityBytes returns the size of the records that fit.
-func (c *valueCache) getCapacityBytes() int64 { return valueShardCount * int64(len(c.shards[0].ring)) }
+// keyHash selects a key's slot in its shard, and its tag.
+type keyHash uint64
 
-func (c *valueCache) getShard(hash keyHash) *valueShard { return &c.shards[hash%valueShardCount] }
+func (h keyHash) getTag() uint8 { return uint8(h >> (64 - tagBits)) }
 
-// prefetchSlots loads the slots of hashes into the CPU's cache, in about the time of one load.
-func (c *valueCache) prefetchSlots(hashes []keyHash) {
-	for _, hash := range hashes {
-		c.getShard(hash).getSlot(hash.getTag()).Load()
-	}
+func (c *valueCache) locateKey(key []byte) (*valueShard, keyHash) {
+	hash := maphash.Bytes(c.seed, key)
+	return &c.shards[hash%valueShardCount], keyHash(hash)
+}
+
+func (s *valueShard) getSlot(hash keyHash) *atomic.Uint64 {
+	return &s.slots[uint64(hash)/valueShardCount&(s.slotCount.Load()-1)]
 }
 
 // get returns a copy of the value of key. On a miss it caches the result of read.
-func (c *valueCache) get(hash keyHash, key []byte, read func() ([]byte, bool)) (value []byte, found bool) {
-	shard := c.getShard(hash)
+func (c *valueCache) get(key []byte, read func(key []byte) ([]byte, bool)) (value []byte, found bool) {
+	shard, hash := c.locateKey(key)
 	shard.mutex.Lock()
-	value, _, found = shard.findValue(hash, key)
+	value, found = shard.findValue(hash, key)
 	value, writeCount := bytes.Clone(value), shard.writeCount
 	shard.mutex.Unlock()
 	if found {
 		return value, true
 	}
-	if value, found = read(); found {
+	if value, found = read(key); found {
 		shard.mutex.Lock()
 		defer shard.mutex.Unlock()
 		// A write during read may have replaced value.
 		if shard.writeCount == writeCount {
-			shard.insertValue(hash, key, value)
+			shard.appendRecord(hash, key, value)
 		}
 	}
 	return value, found
 }
 
-// getValueBytes returns the length of the value of key, if that is cached.
-func (c *valueCache) getValueBytes(hash keyHash, key []byte) (valueBytes int, found bool) {
-	shard := c.getShard(hash)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	value, _, found := shard.findValue(hash, key)
-	return len(value), found
-}
-
-// insert requires that no update or invalidation has run since value was read from the database.
-func (c *valueCache) insert(hash keyHash, key, value []byte) {
-	shard := c.getShard(hash)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	shard.insertValue(hash, key, value)
-}
-
 // update applies a write to the record of key, if there is one.
-func (c *valueCache) update(hash keyHash, write bufferedWrite) {
-	shard := c.getShard(hash)
+func (c *valueCache) update(key, value []byte, isDelete bool) {
+	shard, hash := c.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.writeCount++
-	switch cached, slotIndex, found := shard.findValue(hash, write.key); {
+	switch cached, found := shard.findValue(hash, key); {
 	case !found:
-	case write.isDelete:
-		shard.removeSlot(slotIndex)
-	case len(write.value) != len(cached):
-		shard.removeSlot(slotIndex)
-		shard.insertValue(hash, write.key, write.value)
+	case isDelete || len(value) != len(cached):
+		shard.getSlot(hash).Store(0)
 	default:
-		copy(cached, write.value)
+		copy(cached, value)
 	}
 }
 
-// invalidateSpan drops the records in span, which is not empty, and which it retains. Its
-// cost does not depend on the number of records.
-func (c *valueCache) invalidateSpan(span Span) {
-	var keptOffsets []uint32
-	if c.invalidationCount == maxInvalidationCount {
-		c.invalidSpans, keptOffsets = mergeByFirstByte(c.invalidSpans)
-		c.invalidationCount = uint32(len(keptOffsets))
+// applyMemtable applies the writes of view, which the database has stored.
+func (c *valueCache) applyMemtable(view memtableView) {
+	defer runtime.KeepAlive(view.table)
+	for _, span := range view.deleted {
+		c.invalidateSpan(span.Span)
 	}
-	c.invalidSpans = c.invalidSpans.addSpan(deletedSpan{span, c.invalidationCount})
-	c.invalidationCount++
+	source := view.table.records
+	var slots [prefetchCount]*atomic.Uint64
+	for offsets := range view.table.listNewestRecords() {
+		for index, offset := range offsets {
+			shard, hash := c.locateKey(source.getKey(offset))
+			slots[index] = shard.getSlot(hash)
+		}
+		for _, slot := range slots[:len(offsets)] {
+			slot.Load()
+		}
+		for _, offset := range offsets {
+			key := source.getKey(offset)
+			value, found := source.getValue(offset)
+			c.update(key, value, !found || view.deleted.deletesRecord(key, offset))
+		}
+	}
+}
+
+// invalidateSpan drops the records of all keys whose first byte is that of a key in
+// span, which is not empty. Its cost does not depend on the number of records.
+func (c *valueCache) invalidateSpan(span Span) {
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
 		shard.writeCount++
-		if previousEnds := shard.invalidEnds; keptOffsets != nil {
-			shard.invalidEnds = nil
-			for _, offset := range keptOffsets {
-				shard.invalidEnds = append(shard.invalidEnds, previousEnds[offset])
-			}
+		for firstByte := int(span.getStartKey()[0]); firstByte <= int(span.End[0]); firstByte++ {
+			shard.invalidatedPositions[firstByte] = shard.end - 1
 		}
-		shard.invalidSpans, shard.invalidEnds = c.invalidSpans, append(shard.invalidEnds, shard.end)
 		shard.mutex.Unlock()
 	}
 }
 
-// mergeByFirstByte returns one span for all that start with the same byte, so that frequent
-// deletions of one kind of data spare the others. Its offset is its index, at which
-// maxOffsets has the highest offset of its parts.
-func mergeByFirstByte(spans deletedSpans) (merged deletedSpans, maxOffsets []uint32) {
-	for _, span := range spans {
-		if last := len(merged) - 1; last >= 0 && merged[last].Start[0] == span.Start[0] {
-			merged[last].End, maxOffsets[last] = span.End, max(maxOffsets[last], span.offset)
-		} else {
-			merged, maxOffsets = append(merged, deletedSpan{span.Span, uint32(last + 1)}), append(maxOffsets, span.offset)
-		}
+// findValue returns the value of key inside the ring.
+func (s *valueShard) findValue(hash keyHash, key []byte) (value []byte, found bool) {
+	content := s.getSlot(hash).Load()
+	position, ringBytes := content>>tagBits, uint64(len(s.ring))
+	if uint8(content) != hash.getTag() || len(key) == 0 || position <= s.invalidatedPositions[key[0]] || s.end-position > ringBytes {
+		return nil, false
 	}
-	return merged, maxOffsets
+	record := s.ring[position%ringBytes:]
+	keyEnd := recordHeaderBytes + binary.LittleEndian.Uint16(record)
+	if !bytes.Equal(record[recordHeaderBytes:keyEnd], key) {
+		return nil, false
+	}
+	return record[keyEnd:][:binary.LittleEndian.Uint16(record[2:])], true
+}
+
+func (s *valueShard) appendRecord(hash keyHash, key, value []byte) {
+	recordBytes, ringBytes := uint64(recordHeaderBytes+len(key)+len(value)), uint64(len(s.ring))
+	if recordBytes > maxRecordBytes {
+		return
+	}
+	if remainingBytes := ringBytes - s.end%ringBytes; recordBytes > remainingBytes {
+		s.end += remainingBytes
+	}
+	record := s.ring[s.end%ringBytes:]
+	binary.LittleEndian.PutUint16(record, uint16(len(key)))
+	binary.LittleEndian.PutUint16(record[2:], uint16(len(value)))
+	copy(record[recordHeaderBytes:], key)
+	copy(record[recordHeaderBytes+len(key):], value)
+	s.getSlot(hash).Store(s.end<<tagBits | uint64(hash.getTag()))
+	s.end += recordBytes
+	if count := s.slotCount.Load(); s.end > count*s.maxBytesPerSlot && 2*count <= uint64(len(s.slots)) {
+		// Each key finds its position in either half. No key with that record uses the other copy.
+		copy(s.slots[count:], s.slots[:count])
+		s.slotCount.Store(2 * count)
+	}
 }

@@ -37,14 +37,14 @@ func TestValueCacheMatchesModel(t *testing.T) {
 			}
 		case draw < 50:
 			delete(model, string(key))
-			cache.update(hashKey(key), bufferedWrite{key, nil, true})
+			cache.update(key, nil, true)
 		case draw < 600:
 			model[string(key)] = bytes.Repeat([]byte{byte(step)}, valueLengths[random.IntN(len(valueLengths))])
-			cache.update(hashKey(key), bufferedWrite{key, model[string(key)], false})
+			cache.update(key, model[string(key)], false)
 		default:
 			expected, isExpected := model[string(key)]
 			hitCount++
-			actual, found := cache.get(hashKey(key), key, func() ([]byte, bool) { hitCount--; return expected, isExpected })
+			actual, found := cache.get(key, func([]byte) ([]byte, bool) { hitCount--; return expected, isExpected })
 			require.Equal(t, isExpected, found, "step %d, key %s", step, key)
 			require.Equal(t, expected, actual, "step %d, key %s", step, key)
 		}
@@ -55,13 +55,13 @@ func TestValueCacheMatchesModel(t *testing.T) {
 func TestValueCacheDropsValueReplacedDuringRead(t *testing.T) {
 	key := []byte("key")
 	for name, write := range map[string]func(*valueCache){
-		"update":         func(cache *valueCache) { cache.update(hashKey(key), bufferedWrite{key, nil, true}) },
-		"invalidateSpan": func(cache *valueCache) { cache.invalidateSpan(Span{Start: firstKey, End: []byte("z")}) },
+		"update":         func(cache *valueCache) { cache.update(key, nil, true) },
+		"invalidateSpan": func(cache *valueCache) { cache.invalidateSpan(Span{End: []byte("z")}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			cache := newSmallestValueCache(t)
-			cache.get(hashKey(key), key, func() ([]byte, bool) { write(cache); return []byte("stale"), true })
-			actual, found := cache.get(hashKey(key), key, func() ([]byte, bool) { return nil, false })
+			cache.get(key, func([]byte) ([]byte, bool) { write(cache); return []byte("stale"), true })
+			actual, found := cache.get(key, func([]byte) ([]byte, bool) { return nil, false })
 			require.False(t, found, "get returned %q after a deletion", actual)
 		})
 	}

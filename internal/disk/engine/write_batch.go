@@ -16,7 +16,6 @@ const (
 	deletionLength = math.MaxUint32
 	// maxPooledBatchBytes keeps the memory of a bulk write out of the pool.
 	maxPooledBatchBytes = 2 << 20
-	cacheLineBytes      = 64
 )
 
 // records holds encoded writes, which their offsets identify. Of two records with the
@@ -40,20 +39,11 @@ func (r records) getValue(offset uint32) (value []byte, found bool) {
 //
 //go:noinline
 func (r records) prefetchKeys(offsets []uint32) (sum byte) {
+	const cacheLineBytes = 64
 	for _, offset := range offsets {
 		sum += r[offset] + r[min(int(offset)+cacheLineBytes, len(r)-1)]
 	}
 	return sum
-}
-
-// prefetchRecords is prefetchKeys for the first four cache lines, which hold a usual row.
-//
-//go:noinline
-func (r records) prefetchRecords(offsets []uint32) (sum byte) {
-	for _, offset := range offsets {
-		sum += r[min(int(offset)+2*cacheLineBytes, len(r)-1)] + r[min(int(offset)+3*cacheLineBytes, len(r)-1)]
-	}
-	return sum + r.prefetchKeys(offsets)
 }
 
 // writeBatch is the Batch of a writeBuffer.

@@ -132,9 +132,7 @@ func readUsage(b *testing.B) (cpuSeconds, writtenBytes float64) {
 }
 
 func BenchmarkPayments(b *testing.B) {
-	target, err := engine.OpenPebble(b.TempDir(), engine.PebbleOptions{
-		CacheBytes: *cacheBytes, MemtableBytes: engine.GetMemtableBytes(*cacheBytes, math.MaxInt64), PreloadedSpan: storage.MakeUserRowSpan(),
-	})
+	target, err := engine.OpenPebble(b.TempDir(), engine.PebbleOptions{CacheBytes: *cacheBytes, MemtableBytes: engine.GetMemtableBytes(*cacheBytes, math.MaxInt64)})
 	require.NoError(b, err)
 	defer func() { require.NoError(b, target.Close()) }()
 	layout := loadAccounts(b, target)
