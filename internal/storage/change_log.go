@@ -34,7 +34,9 @@ func (p *Partition) GetResolvedTimestamp() int64 {
 func (p *Partition) NewEngineSnapshot() engine.Snapshot { return p.store.engine.NewSnapshot() }
 
 // IsChangeBlockKey reports whether the value of an engine key is a list of changes.Record.
-func IsChangeBlockKey(key []byte) bool { return key[0] == prefixPartition && getKind(key) == kindChangeBlock }
+func IsChangeBlockKey(key []byte) bool {
+	return key[0] == prefixPartition && getKind(key) == kindChangeBlock
+}
 
 func countParticipants(record *logpb.TransactionRecord) uint32 {
 	return uint32(max(len(record.Participants), 1))
