@@ -433,10 +433,6 @@ type Request struct {
 	Permit            Permit `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
 	// How long the request waited in the client for that permit. Only diagnostics use it.
 	AdmissionWaitUs int64 `protobuf:"varint,70,opt,name=admission_wait_us,json=admissionWaitUs,proto3" json:"admission_wait_us,omitempty"`
-	// With PERMIT_ASSUMED: the transaction has no other request and no lock, so a full loop queues this one.
-	MayQueue bool `protobuf:"varint,420,opt,name=may_queue,json=mayQueue,proto3" json:"may_queue,omitempty"`
-	// The request is batch work, which gets a lower share of a busy loop.
-	Batch bool `protobuf:"varint,421,opt,name=batch,proto3" json:"batch,omitempty"`
 	// With Commit, or a Statement that may follow one: how long ago the transaction's first Commit was
 	// sent, by a monotonic clock, or 0 if this is the first.
 	// It is UnknownCopyAgeMs for a token with has_unsafe_recovery_tag.
@@ -566,20 +562,6 @@ func (x *Request) GetAdmissionWaitUs() int64 {
 		return x.AdmissionWaitUs
 	}
 	return 0
-}
-
-func (x *Request) GetMayQueue() bool {
-	if x != nil {
-		return x.MayQueue
-	}
-	return false
-}
-
-func (x *Request) GetBatch() bool {
-	if x != nil {
-		return x.Batch
-	}
-	return false
 }
 
 func (x *Request) GetFirstCopyAgeMs() uint32 {
@@ -1144,10 +1126,9 @@ type Response struct {
 	// In response to AcquirePermits, or to a request whose permit is ASSUMED or GRANTED.
 	// Partition P runs on the loop P % loop_count. 0 means that the node has no permits.
 	LoopCount uint32 `protobuf:"varint,60,opt,name=loop_count,json=loopCount,proto3" json:"loop_count,omitempty"`
-	// With loop_count: the room in that loop and its queue. With 0, the client assumes fewer permits.
+	// With loop_count: how many permits of that loop the client may now assume.
 	FreePermitCount uint32 `protobuf:"varint,61,opt,name=free_permit_count,json=freePermitCount,proto3" json:"free_permit_count,omitempty"`
 	// With loop_count: so many clients wait for permits that an AcquirePermits may take seconds.
-	// Only clients of format version 3 read it.
 	HasLongPermitQueue bool `protobuf:"varint,63,opt,name=has_long_permit_queue,json=hasLongPermitQueue,proto3" json:"has_long_permit_queue,omitempty"`
 	// With loop_count: fresh calls have long left no capacity for stale ones.
 	HasLastingOverload bool `protobuf:"varint,75,opt,name=has_lasting_overload,json=hasLastingOverload,proto3" json:"has_lasting_overload,omitempty"`
@@ -3373,12 +3354,9 @@ type GetRoutes struct {
 	PartitionId uint64 `protobuf:"varint,3,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// If set, requests only Routes.leaders: the leaders that the node knows, which
 	// are those of its own replicas.
-	LocalLeaders bool `protobuf:"varint,4,opt,name=local_leaders,json=localLeaders,proto3" json:"local_leaders,omitempty"`
-	// With local_leaders: requests the changes after this Routes.leader_version, or all leaders if the node
-	// has not issued it. The node answers once there is a change, or after MaxLeaderWatchDelay.
-	AfterLeaderVersion *uint64 `protobuf:"varint,420,opt,name=after_leader_version,json=afterLeaderVersion,proto3,oneof" json:"after_leader_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	LocalLeaders  bool `protobuf:"varint,4,opt,name=local_leaders,json=localLeaders,proto3" json:"local_leaders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoutes) Reset() {
@@ -3437,13 +3415,6 @@ func (x *GetRoutes) GetLocalLeaders() bool {
 		return x.LocalLeaders
 	}
 	return false
-}
-
-func (x *GetRoutes) GetAfterLeaderVersion() uint64 {
-	if x != nil && x.AfterLeaderVersion != nil {
-		return *x.AfterLeaderVersion
-	}
-	return 0
 }
 
 // Answered with node_status.
@@ -3759,7 +3730,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xff\x11\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xca\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3769,9 +3740,7 @@ const file_client_proto_rawDesc = "" +
 	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12.\n" +
 	"\x12restore_generation\x18\xaa\x01 \x01(\x04R\x11restoreGeneration\x12)\n" +
 	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12*\n" +
-	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1c\n" +
-	"\tmay_queue\x18\xa4\x03 \x01(\bR\bmayQueue\x12\x15\n" +
-	"\x05batch\x18\xa5\x03 \x01(\bR\x05batch\x12*\n" +
+	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12*\n" +
 	"\x11first_copy_age_ms\x18\xbe\x01 \x01(\rR\x0efirstCopyAgeMs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
 	"\tstatement\x18\x04 \x01(\v2\x14.handoffdb.StatementH\x00R\tstatement\x12+\n" +
@@ -4005,14 +3974,12 @@ const file_client_proto_rawDesc = "" +
 	"\x10ListTransactions\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"4\n" +
 	"\rResolveAbsent\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\"\xcc\x01\n" +
+	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\"{\n" +
 	"\tGetRoutes\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
 	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12#\n" +
-	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\x126\n" +
-	"\x14after_leader_version\x18\xa4\x03 \x01(\x04H\x00R\x12afterLeaderVersion\x88\x01\x01B\x17\n" +
-	"\x15_after_leader_version\"\xcf\x01\n" +
+	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"\xcf\x01\n" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +
 	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +
@@ -4290,7 +4257,6 @@ func file_client_proto_init() {
 	}
 	file_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_client_proto_msgTypes[18].OneofWrappers = []any{}
-	file_client_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -59,30 +59,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.Batch {
-		i--
-		if m.Batch {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1a
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.MayQueue {
-		i--
-		if m.MayQueue {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1a
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.FirstCopyAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstCopyAgeMs))
 		i--
@@ -3182,13 +3158,6 @@ func (m *GetRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AfterLeaderVersion != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AfterLeaderVersion))
-		i--
-		dAtA[i] = 0x1a
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.LocalLeaders {
 		i--
 		if m.LocalLeaders {
@@ -3534,12 +3503,6 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.FirstCopyAgeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstCopyAgeMs))
-	}
-	if m.MayQueue {
-		n += 3
-	}
-	if m.Batch {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4825,9 +4788,6 @@ func (m *GetRoutes) SizeVT() (n int) {
 	}
 	if m.LocalLeaders {
 		n += 2
-	}
-	if m.AfterLeaderVersion != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AfterLeaderVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6378,46 +6338,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 420:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayQueue", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayQueue = bool(v != 0)
-		case 421:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Batch = bool(v != 0)
 		case 510:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetFeeds", wireType)
@@ -11963,26 +11883,6 @@ func (m *GetRoutes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LocalLeaders = bool(v != 0)
-		case 420:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterLeaderVersion", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AfterLeaderVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14067,46 +13967,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 420:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayQueue", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayQueue = bool(v != 0)
-		case 421:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Batch = bool(v != 0)
 		case 510:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetFeeds", wireType)
@@ -19596,26 +19456,6 @@ func (m *GetRoutes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LocalLeaders = bool(v != 0)
-		case 420:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterLeaderVersion", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AfterLeaderVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

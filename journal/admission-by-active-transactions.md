@@ -1,8 +1,8 @@
 # Admission by active transactions, and pushed leader changes
 
 With 3,000 clients at ten times the capacity, goodput is a third, and almost nothing with deadlines of 1 s.
-Pushed leader changes are in the product. The new admission rule is not: it gained no goodput on real processes,
-and broke tests. Its code is on the branch `admit-node-queue`.
+Neither is in the product. Pushed leader changes (`drafts/pushed-leader-changes.patch`) never ran on real processes. The new admission rule gained no goodput there,
+and broke tests (`drafts/admission-node-queue.patch`). Both need `drafts/admission-fields.patch` first, and then `go generate ./api`.
 
 All timed figures are single runs of `bench overload --duration 4s --hot-payee-rate 5 --flood-concurrency 0`, on
 six CPUs of a shared machine for three nodes and the driver. 10,000 clients exceeded the limit of open files.
@@ -53,5 +53,5 @@ request without a response, so each such path needs an answer before those resen
 ## Batch work
 
 Scheduling a marked request as bulk work, with an ordinary permit, did not help and was removed. Beside 500 concurrent
-writes in the simulator, the slowest payment took 2.9 s with the mark and 2.4 s without. With the separate queue of the branch
+writes in the simulator, the slowest payment took 2.9 s with the mark and 2.4 s without. With the separate queue of that patch
 `admit-node-queue`, it took under 250 ms.
