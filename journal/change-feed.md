@@ -1,0 +1,43 @@
+# The change log and feeds
+
+## Problem
+
+An application had no way to follow its commits. A hand-written outbox cost a quarter of the throughput, and its cursor skipped 96 of 15,282 payments, because key order is not commit order.
+
+## Decisions
+
+Only the chosen option of each row was built, so the alternatives have no figures.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where changes live | Blocks in the replicated state, which Raft snapshots already carry | An index into the retained log: a moved replica has no old entries, and a spilled transaction is spread over thousands |
+| Order of blocks | By timestamp, never overlapping. A record that a late outcome could still precede gets its own key | By log index: a cursor would have one position per partition, and a long prepare would make each page scan all later blocks |
+| Splits | The child refers to its parent's log | Copying: a split would take time in proportion to the retention |
+| Spilled writes | Logged as they become rows, while their owner holds back the resolved timestamp | Logged at the spill, when they have no timestamp |
+| Idle partitions | A read makes them log the time, up to 256 in one turn | A floor per node needs no entries, but must survive restarts, old disks and changes of voters. It needs a model first |
+| Registration | A versioned catalog, sent whole | Separate add and remove requests: a delayed add would log for ever |
+
+## What the seeds found
+
+Four of the first 200 seeds of `TestFeedSeeds` failed.
+
+- In three, a reader's changes were trimmed within seconds, since the retention followed the leader's wall clock alone. It must now pass by the monotonic clock too.
+- In one, a reader got no event for a minute. Clocks that are ahead of the wall time stand still, so a reader that has caught up now repeats its resolved timestamp.
+
+## Cost
+
+`bench payments --accounts 200000 --partitions 150 --hot-payee-rate 20 --duration 8s`, alternately without and with `--feed`. Three nodes, the load and the reader shared three CPUs of a busy machine. Steal time was below 1%.
+
+| Run | Payments per core-second, no feed | With a feed | Cost | Lag p50 | Lag p99 |
+|---|--:|--:|--:|--:|--:|
+| 1 | 5,503 | 4,013 | 27% | 284 ms | 493 ms |
+| 2 | 5,571 | 3,612 | 35% | 324 ms | 515 ms |
+| 3 | 4,858 | 3,869 | 20% | 282 ms | 512 ms |
+
+That misses the target of 15%, and has not been profiled. The candidates are the followers' reads for `Add`s that are now logged as deltas, the earlier flushes of the write buffer, one engine iterator per partition and page, and smaller batches while the reader takes CPU time from the load.
+
+## Open
+
+- Seed 1090 of `TestFeedSeeds` fails: a reader or transfer does not finish within a minute after the faults. The cause is unknown.
+- The seeds up to that one do not find the planted bug "an overwritten intent without a change", presumably because the later write hides the missing change from a comparison of rows.
+- `bench payments --accounts 16000 --partitions 8000 --rate 100 --duration 10s --feed` had not finished after 70 s on three busy CPUs. It had no control.
