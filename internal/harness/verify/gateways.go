@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
+	"github.com/handoffdb/handoffdb/internal/gateway"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 )
 
@@ -23,9 +26,21 @@ const (
 // gatewayPool holds a connection to the gateway of each member of a local cluster.
 // It is safe for concurrent use.
 type gatewayPool struct {
+	identity api.ClusterIdentity
+
 	mutex       sync.Mutex
 	connections []*grpc.ClientConn
 }
+
+// identityHeader names the cluster in each call, as docs/gateway.md requires of a caller. Without it, a node
+// of another cluster would issue tokens whose transactions have no status in this one.
+type identityHeader api.ClusterIdentity
+
+func (h identityHeader) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{gateway.ClusterIdentityHeader: string(h)}, nil
+}
+
+func (identityHeader) RequireTransportSecurity() bool { return false }
 
 // connectNodes replaces all connections, which fails the calls in progress.
 func (p *gatewayPool) connectNodes(nodes []localcluster.Node) error {
@@ -35,6 +50,7 @@ func (p *gatewayPool) connectNodes(nodes []localcluster.Node) error {
 	var connections []*grpc.ClientConn
 	for _, node := range nodes {
 		connection, err := grpc.NewClient(node.GatewayAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultServiceConfig(deadlineConfig),
+			grpc.WithPerRPCCredentials(identityHeader(p.identity)),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: redialDelay, MaxDelay: redialDelay}, MinConnectTimeout: requestTimeout}))
 		if err != nil {
 			return err

@@ -71,7 +71,7 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 		return err
 	}
 	defer r.admin.Close()
-	r.gateways = &gatewayPool{}
+	r.gateways = &gatewayPool{identity: r.admin.GetClusterIdentity()}
 	if err := r.gateways.connectNodes(i.cluster.ListMembers()); err != nil {
 		return err
 	}

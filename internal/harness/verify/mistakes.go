@@ -112,7 +112,7 @@ func (i *injector) createEarlierCluster(ctx context.Context) error {
 }
 
 // startForeignNodes starts founders on their directories from the earlier cluster. They are
-// too few to serve that cluster, which a gateway's caller could not tell from this one.
+// too few to serve that cluster.
 func (i *injector) startForeignNodes(ctx context.Context, node localcluster.Node) error {
 	founders := slices.DeleteFunc(i.cluster.ListMembers(), func(member localcluster.Node) bool { return member.ID > nodeCount })
 	if len(founders) == 0 {
