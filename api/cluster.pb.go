@@ -270,8 +270,10 @@ type Descriptor struct {
 	LostBefore int64 `protobuf:"varint,72,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// The history of the log that the last unsafe recovery has continued. An earlier build records none.
 	ResumedHistory *ResumedHistory `protobuf:"bytes,75,opt,name=resumed_history,json=resumedHistory,proto3" json:"resumed_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by an unsafe recovery that may lose commits, so that its report can be repeated.
+	LossPeriod    *LossPeriod `protobuf:"bytes,640,opt,name=loss_period,json=lossPeriod,proto3" json:"loss_period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -416,6 +418,68 @@ func (x *Descriptor) GetResumedHistory() *ResumedHistory {
 	return nil
 }
 
+func (x *Descriptor) GetLossPeriod() *LossPeriod {
+	if x != nil {
+		return x.LossPeriod
+	}
+	return nil
+}
+
+// Bounds the timestamps of the commits that an unsafe recovery may have lost.
+type LossPeriod struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica from which the partition has resumed has all commits up to this timestamp.
+	SurvivingClock int64 `protobuf:"varint,1,opt,name=surviving_clock,json=survivingClock,proto3" json:"surviving_clock,omitempty"`
+	// No surviving partition had a later commit before the recovery, and each vote since is later.
+	ResumedClock  int64 `protobuf:"varint,2,opt,name=resumed_clock,json=resumedClock,proto3" json:"resumed_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossPeriod) Reset() {
+	*x = LossPeriod{}
+	mi := &file_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossPeriod) ProtoMessage() {}
+
+func (x *LossPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossPeriod.ProtoReflect.Descriptor instead.
+func (*LossPeriod) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LossPeriod) GetSurvivingClock() int64 {
+	if x != nil {
+		return x.SurvivingClock
+	}
+	return 0
+}
+
+func (x *LossPeriod) GetResumedClock() int64 {
+	if x != nil {
+		return x.ResumedClock
+	}
+	return 0
+}
+
 type ResumedHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of PartitionState.history_points and permanent_points, and of ResumePartition.history_nonces, in ascending order.
@@ -428,7 +492,7 @@ type ResumedHistory struct {
 
 func (x *ResumedHistory) Reset() {
 	*x = ResumedHistory{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +504,7 @@ func (x *ResumedHistory) String() string {
 func (*ResumedHistory) ProtoMessage() {}
 
 func (x *ResumedHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +517,7 @@ func (x *ResumedHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumedHistory.ProtoReflect.Descriptor instead.
 func (*ResumedHistory) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ResumedHistory) GetNonces() []uint64 {
@@ -483,7 +547,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +559,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +572,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Route) GetPartition() *Descriptor {
@@ -550,7 +614,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +626,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +639,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeInfo) GetId() uint64 {
@@ -638,7 +702,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +714,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +727,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Membership) GetMembers() []*Member {
@@ -709,7 +773,7 @@ type ClusterPolicy struct {
 
 func (x *ClusterPolicy) Reset() {
 	*x = ClusterPolicy{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +785,7 @@ func (x *ClusterPolicy) String() string {
 func (*ClusterPolicy) ProtoMessage() {}
 
 func (x *ClusterPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +798,7 @@ func (x *ClusterPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterPolicy.ProtoReflect.Descriptor instead.
 func (*ClusterPolicy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterPolicy) GetGeneration() uint64 {
@@ -771,7 +835,7 @@ type ClusterUpgrade struct {
 
 func (x *ClusterUpgrade) Reset() {
 	*x = ClusterUpgrade{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +847,7 @@ func (x *ClusterUpgrade) String() string {
 func (*ClusterUpgrade) ProtoMessage() {}
 
 func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +860,7 @@ func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterUpgrade.ProtoReflect.Descriptor instead.
 func (*ClusterUpgrade) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterUpgrade) GetIdentity() string {
@@ -831,7 +895,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +907,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +920,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetId() uint64 {
@@ -905,7 +969,7 @@ type FormatRange struct {
 
 func (x *FormatRange) Reset() {
 	*x = FormatRange{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +981,7 @@ func (x *FormatRange) String() string {
 func (*FormatRange) ProtoMessage() {}
 
 func (x *FormatRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +994,7 @@ func (x *FormatRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormatRange.ProtoReflect.Descriptor instead.
 func (*FormatRange) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FormatRange) GetMin() uint32 {
@@ -961,7 +1025,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1037,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1050,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -1022,7 +1086,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1098,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1111,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaderHint) GetPartitionId() uint64 {
@@ -1081,7 +1145,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1157,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1170,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1166,7 +1230,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1242,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1255,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1334,7 +1398,7 @@ type ReplicaProgress struct {
 
 func (x *ReplicaProgress) Reset() {
 	*x = ReplicaProgress{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1410,7 @@ func (x *ReplicaProgress) String() string {
 func (*ReplicaProgress) ProtoMessage() {}
 
 func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1423,7 @@ func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaProgress.ProtoReflect.Descriptor instead.
 func (*ReplicaProgress) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaProgress) GetNodeId() uint64 {
@@ -1395,7 +1459,7 @@ type NodeProcess struct {
 
 func (x *NodeProcess) Reset() {
 	*x = NodeProcess{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1471,7 @@ func (x *NodeProcess) String() string {
 func (*NodeProcess) ProtoMessage() {}
 
 func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1484,7 @@ func (x *NodeProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
 func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeProcess) GetNodeId() uint64 {
@@ -1491,7 +1555,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1567,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1580,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -1679,7 +1743,7 @@ type FollowerLag struct {
 
 func (x *FollowerLag) Reset() {
 	*x = FollowerLag{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1755,7 @@ func (x *FollowerLag) String() string {
 func (*FollowerLag) ProtoMessage() {}
 
 func (x *FollowerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1768,7 @@ func (x *FollowerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerLag.ProtoReflect.Descriptor instead.
 func (*FollowerLag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FollowerLag) GetNodeId() uint64 {
@@ -1742,7 +1806,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1818,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1831,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -1812,7 +1876,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1888,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1901,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ActivitySample) GetUnixSecond() int64 {
@@ -1950,7 +2014,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2026,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2039,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -2180,7 +2244,7 @@ type RecoveryLock struct {
 
 func (x *RecoveryLock) Reset() {
 	*x = RecoveryLock{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2256,7 @@ func (x *RecoveryLock) String() string {
 func (*RecoveryLock) ProtoMessage() {}
 
 func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2269,7 @@ func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryLock.ProtoReflect.Descriptor instead.
 func (*RecoveryLock) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoveryLock) GetVersion() uint64 {
@@ -2233,7 +2297,7 @@ type LockRecovery struct {
 
 func (x *LockRecovery) Reset() {
 	*x = LockRecovery{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2309,7 @@ func (x *LockRecovery) String() string {
 func (*LockRecovery) ProtoMessage() {}
 
 func (x *LockRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2322,7 @@ func (x *LockRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecovery.ProtoReflect.Descriptor instead.
 func (*LockRecovery) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LockRecovery) GetRunId() uint64 {
@@ -2307,7 +2371,7 @@ type ResumePartition struct {
 
 func (x *ResumePartition) Reset() {
 	*x = ResumePartition{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2383,7 @@ func (x *ResumePartition) String() string {
 func (*ResumePartition) ProtoMessage() {}
 
 func (x *ResumePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2396,7 @@ func (x *ResumePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
 func (*ResumePartition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ResumePartition) GetPartition() *Descriptor {
@@ -2414,7 +2478,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2490,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2503,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
@@ -2454,7 +2518,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2530,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2543,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -2508,13 +2572,19 @@ type ListIncomplete struct {
 	// Set if a range that was split off this partition resumes from before that split. It has
 	// lost the rows of this partition's commits with a later timestamp.
 	DescendantClock *int64 `protobuf:"varint,4,opt,name=descendant_clock,json=descendantClock,proto3,oneof" json:"descendant_clock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, the node keeps clocks under this ID until it gets others, and uses them for requests without any.
+	ClocksId uint64 `protobuf:"fixed64,640,opt,name=clocks_id,json=clocksId,proto3" json:"clocks_id,omitempty"`
+	// Asks for one page without the retained outcomes.
+	OmitsOutcomes bool `protobuf:"varint,641,opt,name=omits_outcomes,json=omitsOutcomes,proto3" json:"omits_outcomes,omitempty"`
+	// If not 0, omits the commits with a later timestamp.
+	MaxTimestamp  int64 `protobuf:"varint,642,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2596,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2609,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -2570,6 +2640,27 @@ func (x *ListIncomplete) GetDescendantClock() int64 {
 	return 0
 }
 
+func (x *ListIncomplete) GetClocksId() uint64 {
+	if x != nil {
+		return x.ClocksId
+	}
+	return 0
+}
+
+func (x *ListIncomplete) GetOmitsOutcomes() bool {
+	if x != nil {
+		return x.OmitsOutcomes
+	}
+	return false
+}
+
+func (x *ListIncomplete) GetMaxTimestamp() int64 {
+	if x != nil {
+		return x.MaxTimestamp
+	}
+	return 0
+}
+
 type IncompleteTransactions struct {
 	state        protoimpl.MessageState   `protogen:"open.v1"`
 	Transactions []*IncompleteTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -2580,14 +2671,16 @@ type IncompleteTransactions struct {
 	// PartitionState.inherited_from.
 	InheritedFrom int64 `protobuf:"varint,4,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
 	// PartitionState.clock.
-	Clock         int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The ID of the clocks that the node has used and keeps, or 0.
+	ClocksId      uint64 `protobuf:"fixed64,640,opt,name=clocks_id,json=clocksId,proto3" json:"clocks_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2692,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2705,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -2650,6 +2743,13 @@ func (x *IncompleteTransactions) GetClock() int64 {
 	return 0
 }
 
+func (x *IncompleteTransactions) GetClocksId() uint64 {
+	if x != nil {
+		return x.ClocksId
+	}
+	return 0
+}
+
 // One partition's record of a transaction.
 type IncompleteTransaction struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2660,14 +2760,16 @@ type IncompleteTransaction struct {
 	// If committed: a lower bound of the partition's range generation at the commit, or 0.
 	MinRangeGeneration uint64 `protobuf:"varint,4,opt,name=min_range_generation,json=minRangeGeneration,proto3" json:"min_range_generation,omitempty"`
 	// If prepared: TransactionRecord.loss_counts.
-	LossCounts    []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
+	LossCounts []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
+	// If committed: the commit's timestamp. A build of format version 3 sends 0.
+	Timestamp     int64 `protobuf:"varint,640,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2781,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2794,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -2730,11 +2832,18 @@ func (x *IncompleteTransaction) GetLossCounts() []uint64 {
 	return nil
 }
 
+func (x *IncompleteTransaction) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\x9d\x04\n" +
+	"\rcluster.proto\x12\thandoffdb\"\xd6\x04\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2757,7 +2866,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\freplaced_ids\x18G \x03(\x04R\vreplacedIds\x12\x1f\n" +
 	"\vlost_before\x18H \x01(\x03R\n" +
 	"lostBefore\x12B\n" +
-	"\x0fresumed_history\x18K \x01(\v2\x19.handoffdb.ResumedHistoryR\x0eresumedHistory\"E\n" +
+	"\x0fresumed_history\x18K \x01(\v2\x19.handoffdb.ResumedHistoryR\x0eresumedHistory\x127\n" +
+	"\vloss_period\x18\x80\x05 \x01(\v2\x15.handoffdb.LossPeriodR\n" +
+	"lossPeriod\"Z\n" +
+	"\n" +
+	"LossPeriod\x12'\n" +
+	"\x0fsurviving_clock\x18\x01 \x01(\x03R\x0esurvivingClock\x12#\n" +
+	"\rresumed_clock\x18\x02 \x01(\x03R\fresumedClock\"E\n" +
 	"\x0eResumedHistory\x12\x16\n" +
 	"\x06nonces\x18\x01 \x03(\x06R\x06nonces\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"m\n" +
@@ -2949,29 +3064,34 @@ const file_cluster_proto_rawDesc = "" +
 	"AcceptLoss\"B\n" +
 	"\rAbandonVoters\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12\x16\n" +
-	"\x06run_id\x18\xfa\x01 \x01(\x06R\x05runId\"\x8a\x02\n" +
+	"\x06run_id\x18\xfa\x01 \x01(\x06R\x05runId\"\xf6\x02\n" +
 	"\x0eListIncomplete\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12=\n" +
 	"\x06clocks\x18\x02 \x03(\v2%.handoffdb.ListIncomplete.ClocksEntryR\x06clocks\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12.\n" +
-	"\x10descendant_clock\x18\x04 \x01(\x03H\x00R\x0fdescendantClock\x88\x01\x01\x1a9\n" +
+	"\x10descendant_clock\x18\x04 \x01(\x03H\x00R\x0fdescendantClock\x88\x01\x01\x12\x1c\n" +
+	"\tclocks_id\x18\x80\x05 \x01(\x06R\bclocksId\x12&\n" +
+	"\x0eomits_outcomes\x18\x81\x05 \x01(\bR\romitsOutcomes\x12$\n" +
+	"\rmax_timestamp\x18\x82\x05 \x01(\x03R\fmaxTimestamp\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x13\n" +
-	"\x11_descendant_clock\"\xd8\x01\n" +
+	"\x11_descendant_clock\"\xf6\x01\n" +
 	"\x16IncompleteTransactions\x12D\n" +
 	"\ftransactions\x18\x01 \x03(\v2 .handoffdb.IncompleteTransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
 	"\rpurged_before\x18\x03 \x01(\x03R\fpurgedBefore\x12%\n" +
 	"\x0einherited_from\x18\x04 \x01(\x03R\rinheritedFrom\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\x03R\x05clock\"\xb5\x01\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x1c\n" +
+	"\tclocks_id\x18\x80\x05 \x01(\x06R\bclocksId\"\xd4\x01\n" +
 	"\x15IncompleteTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x120\n" +
 	"\x14min_range_generation\x18\x04 \x01(\x04R\x12minRangeGeneration\x12 \n" +
 	"\vloss_counts\x18\xc8\x01 \x03(\x04R\n" +
-	"lossCounts*b\n" +
+	"lossCounts\x12\x1d\n" +
+	"\ttimestamp\x18\x80\x05 \x01(\x03R\ttimestamp*b\n" +
 	"\vMemberState\x12\x17\n" +
 	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12 \n" +
 	"\x1cMEMBER_STATE_DECOMMISSIONING\x10\x01\x12\x18\n" +
@@ -3005,82 +3125,84 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
 	(TakeoverKind)(0),              // 2: handoffdb.TakeoverKind
 	(DiskState)(0),                 // 3: handoffdb.DiskState
 	(*Descriptor)(nil),             // 4: handoffdb.Descriptor
-	(*ResumedHistory)(nil),         // 5: handoffdb.ResumedHistory
-	(*Route)(nil),                  // 6: handoffdb.Route
-	(*NodeInfo)(nil),               // 7: handoffdb.NodeInfo
-	(*Membership)(nil),             // 8: handoffdb.Membership
-	(*ClusterPolicy)(nil),          // 9: handoffdb.ClusterPolicy
-	(*ClusterUpgrade)(nil),         // 10: handoffdb.ClusterUpgrade
-	(*Member)(nil),                 // 11: handoffdb.Member
-	(*FormatRange)(nil),            // 12: handoffdb.FormatRange
-	(*Routes)(nil),                 // 13: handoffdb.Routes
-	(*LeaderHint)(nil),             // 14: handoffdb.LeaderHint
-	(*LogPosition)(nil),            // 15: handoffdb.LogPosition
-	(*RecoveryReply)(nil),          // 16: handoffdb.RecoveryReply
-	(*ReplicaProgress)(nil),        // 17: handoffdb.ReplicaProgress
-	(*NodeProcess)(nil),            // 18: handoffdb.NodeProcess
-	(*ReplicaStatus)(nil),          // 19: handoffdb.ReplicaStatus
-	(*FollowerLag)(nil),            // 20: handoffdb.FollowerLag
-	(*Takeover)(nil),               // 21: handoffdb.Takeover
-	(*ActivitySample)(nil),         // 22: handoffdb.ActivitySample
-	(*NodeStatus)(nil),             // 23: handoffdb.NodeStatus
-	(*RecoveryLock)(nil),           // 24: handoffdb.RecoveryLock
-	(*LockRecovery)(nil),           // 25: handoffdb.LockRecovery
-	(*ResumePartition)(nil),        // 26: handoffdb.ResumePartition
-	(*AcceptLoss)(nil),             // 27: handoffdb.AcceptLoss
-	(*AbandonVoters)(nil),          // 28: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 29: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 30: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 31: handoffdb.IncompleteTransaction
-	nil,                            // 32: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 33: handoffdb.ListIncomplete.ClocksEntry
+	(*LossPeriod)(nil),             // 5: handoffdb.LossPeriod
+	(*ResumedHistory)(nil),         // 6: handoffdb.ResumedHistory
+	(*Route)(nil),                  // 7: handoffdb.Route
+	(*NodeInfo)(nil),               // 8: handoffdb.NodeInfo
+	(*Membership)(nil),             // 9: handoffdb.Membership
+	(*ClusterPolicy)(nil),          // 10: handoffdb.ClusterPolicy
+	(*ClusterUpgrade)(nil),         // 11: handoffdb.ClusterUpgrade
+	(*Member)(nil),                 // 12: handoffdb.Member
+	(*FormatRange)(nil),            // 13: handoffdb.FormatRange
+	(*Routes)(nil),                 // 14: handoffdb.Routes
+	(*LeaderHint)(nil),             // 15: handoffdb.LeaderHint
+	(*LogPosition)(nil),            // 16: handoffdb.LogPosition
+	(*RecoveryReply)(nil),          // 17: handoffdb.RecoveryReply
+	(*ReplicaProgress)(nil),        // 18: handoffdb.ReplicaProgress
+	(*NodeProcess)(nil),            // 19: handoffdb.NodeProcess
+	(*ReplicaStatus)(nil),          // 20: handoffdb.ReplicaStatus
+	(*FollowerLag)(nil),            // 21: handoffdb.FollowerLag
+	(*Takeover)(nil),               // 22: handoffdb.Takeover
+	(*ActivitySample)(nil),         // 23: handoffdb.ActivitySample
+	(*NodeStatus)(nil),             // 24: handoffdb.NodeStatus
+	(*RecoveryLock)(nil),           // 25: handoffdb.RecoveryLock
+	(*LockRecovery)(nil),           // 26: handoffdb.LockRecovery
+	(*ResumePartition)(nil),        // 27: handoffdb.ResumePartition
+	(*AcceptLoss)(nil),             // 28: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 29: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 30: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 31: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 32: handoffdb.IncompleteTransaction
+	nil,                            // 33: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 34: handoffdb.ListIncomplete.ClocksEntry
 }
 var file_cluster_proto_depIdxs = []int32{
-	5,  // 0: handoffdb.Descriptor.resumed_history:type_name -> handoffdb.ResumedHistory
-	4,  // 1: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	11, // 2: handoffdb.Membership.members:type_name -> handoffdb.Member
-	10, // 3: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
-	9,  // 4: handoffdb.Membership.policy:type_name -> handoffdb.ClusterPolicy
-	0,  // 5: handoffdb.Member.state:type_name -> handoffdb.MemberState
-	6,  // 6: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	7,  // 7: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	14, // 8: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
-	15, // 9: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	4,  // 10: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	4,  // 11: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	18, // 12: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	17, // 13: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
-	6,  // 14: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	1,  // 15: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	21, // 16: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	16, // 17: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
-	20, // 18: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
-	2,  // 19: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
-	7,  // 20: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	19, // 21: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	32, // 22: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	12, // 23: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	3,  // 24: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	22, // 25: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
-	24, // 26: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
-	9,  // 27: handoffdb.NodeStatus.policy:type_name -> handoffdb.ClusterPolicy
-	4,  // 28: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	15, // 29: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	4,  // 30: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	33, // 31: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	31, // 32: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	6,  // 0: handoffdb.Descriptor.resumed_history:type_name -> handoffdb.ResumedHistory
+	5,  // 1: handoffdb.Descriptor.loss_period:type_name -> handoffdb.LossPeriod
+	4,  // 2: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
+	12, // 3: handoffdb.Membership.members:type_name -> handoffdb.Member
+	11, // 4: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
+	10, // 5: handoffdb.Membership.policy:type_name -> handoffdb.ClusterPolicy
+	0,  // 6: handoffdb.Member.state:type_name -> handoffdb.MemberState
+	7,  // 7: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	8,  // 8: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	15, // 9: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
+	16, // 10: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	4,  // 11: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	4,  // 12: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	19, // 13: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	18, // 14: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
+	7,  // 15: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 16: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	22, // 17: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	17, // 18: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
+	21, // 19: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
+	2,  // 20: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
+	8,  // 21: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	20, // 22: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	33, // 23: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	13, // 24: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	3,  // 25: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	23, // 26: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
+	25, // 27: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
+	10, // 28: handoffdb.NodeStatus.policy:type_name -> handoffdb.ClusterPolicy
+	4,  // 29: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	16, // 30: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 31: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	34, // 32: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	32, // 33: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3088,16 +3210,16 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
-	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[13].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[16].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
