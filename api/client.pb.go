@@ -461,6 +461,7 @@ type Request struct {
 	//	*Request_UpdateFeed
 	//	*Request_SyncFeeds
 	//	*Request_ReadChanges
+	//	*Request_RecordNotice
 	//	*Request_GetRoutes
 	//	*Request_GetNodeStatus
 	//	*Request_Drain
@@ -473,6 +474,7 @@ type Request struct {
 	//	*Request_AcceptLoss
 	//	*Request_LockRecovery
 	//	*Request_Bootstrap
+	//	*Request_RenewLease
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -776,6 +778,15 @@ func (x *Request) GetReadChanges() *ReadChanges {
 	return nil
 }
 
+func (x *Request) GetRecordNotice() *RecordNotice {
+	if x != nil {
+		if x, ok := x.Body.(*Request_RecordNotice); ok {
+			return x.RecordNotice
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetRoutes() *GetRoutes {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetRoutes); ok {
@@ -884,6 +895,15 @@ func (x *Request) GetBootstrap() *Bootstrap {
 	return nil
 }
 
+func (x *Request) GetRenewLease() *RenewLease {
+	if x != nil {
+		if x, ok := x.Body.(*Request_RenewLease); ok {
+			return x.RenewLease
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -978,6 +998,10 @@ type Request_ReadChanges struct {
 	ReadChanges *ReadChanges `protobuf:"bytes,513,opt,name=read_changes,json=readChanges,proto3,oneof"`
 }
 
+type Request_RecordNotice struct {
+	RecordNotice *RecordNotice `protobuf:"bytes,601,opt,name=record_notice,json=recordNotice,proto3,oneof"`
+}
+
 type Request_GetRoutes struct {
 	// Requests to the node.
 	GetRoutes *GetRoutes `protobuf:"bytes,32,opt,name=get_routes,json=getRoutes,proto3,oneof"`
@@ -1027,6 +1051,10 @@ type Request_Bootstrap struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,48,opt,name=bootstrap,proto3,oneof"`
 }
 
+type Request_RenewLease struct {
+	RenewLease *RenewLease `protobuf:"bytes,600,opt,name=renew_lease,json=renewLease,proto3,oneof"`
+}
+
 func (*Request_AcquirePermits) isRequest_Body() {}
 
 func (*Request_Statement) isRequest_Body() {}
@@ -1071,6 +1099,8 @@ func (*Request_SyncFeeds) isRequest_Body() {}
 
 func (*Request_ReadChanges) isRequest_Body() {}
 
+func (*Request_RecordNotice) isRequest_Body() {}
+
 func (*Request_GetRoutes) isRequest_Body() {}
 
 func (*Request_GetNodeStatus) isRequest_Body() {}
@@ -1094,6 +1124,8 @@ func (*Request_AcceptLoss) isRequest_Body() {}
 func (*Request_LockRecovery) isRequest_Body() {}
 
 func (*Request_Bootstrap) isRequest_Body() {}
+
+func (*Request_RenewLease) isRequest_Body() {}
 
 // A response holds an error, or the result field that its request names.
 type Response struct {
@@ -1146,7 +1178,9 @@ type Response struct {
 	// With a lost outcome: this copy was not executed, because its TransactionHeader.loss_count is stale.
 	HasStaleLossCount bool `protobuf:"varint,200,opt,name=has_stale_loss_count,json=hasStaleLossCount,proto3" json:"has_stale_loss_count,omitempty"`
 	// With routes or PERMISSION_DENIED: the OwnerTag that the transaction IDs of this connection must have, if any.
-	OwnerTag      uint32 `protobuf:"varint,280,opt,name=owner_tag,json=ownerTag,proto3" json:"owner_tag,omitempty"`
+	OwnerTag uint32 `protobuf:"varint,280,opt,name=owner_tag,json=ownerTag,proto3" json:"owner_tag,omitempty"`
+	// With an undecided outcome: Status.subscriber_partition_id gets a RecordNotice, unless the leader changes.
+	IsSubscribed  bool `protobuf:"varint,600,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,6 +1423,13 @@ func (x *Response) GetOwnerTag() uint32 {
 		return x.OwnerTag
 	}
 	return 0
+}
+
+func (x *Response) GetIsSubscribed() bool {
+	if x != nil {
+		return x.IsSubscribed
+	}
+	return false
 }
 
 // Lets a client choose IDs that are not expired, after a clock that was ahead has been corrected.
@@ -1709,8 +1750,8 @@ type TransactionHeader struct {
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Time until the transaction's deadline. Read when the context is created.
 	TimeoutMs uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// If set, the context also expires after IdleTimeout without a request or a
-	// KeepAlive that names it.
+	// If set, the context also expires after IdleTimeout without a request or a renewal that
+	// names it, and with a session_id after LeaseTimeout if it blocks another request.
 	ExpiresWhenIdle bool `protobuf:"varint,6,opt,name=expires_when_idle,json=expiresWhenIdle,proto3" json:"expires_when_idle,omitempty"`
 	// Set once any partition has answered the transaction, and on every request
 	// of a commit with several participants. An overloaded node sheds requests
@@ -1732,7 +1773,10 @@ type TransactionHeader struct {
 	// The sender fills in loss_count and Commit.loss_counts. A client or token of format version 3 does not.
 	HasLossCounts bool `protobuf:"varint,200,opt,name=has_loss_counts,json=hasLossCounts,proto3" json:"has_loss_counts,omitempty"`
 	// The Descriptor.GetLossCount of the addressed partition, as known before the transaction's first Commit.
-	LossCount     uint64 `protobuf:"varint,201,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	LossCount uint64 `protobuf:"varint,201,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	// The session whose RenewLease names the transaction as session_number, or 0.
+	SessionId     uint64 `protobuf:"fixed64,600,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	SessionNumber uint64 `protobuf:"varint,601,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1861,6 +1905,20 @@ func (x *TransactionHeader) GetHasLossCounts() bool {
 func (x *TransactionHeader) GetLossCount() uint64 {
 	if x != nil {
 		return x.LossCount
+	}
+	return 0
+}
+
+func (x *TransactionHeader) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *TransactionHeader) GetSessionNumber() uint64 {
+	if x != nil {
+		return x.SessionNumber
 	}
 	return 0
 }
@@ -2631,9 +2689,15 @@ type Status struct {
 	// With prepared: the timestamp of the sender's record. Ignored if loss_count is present.
 	PrepareTimestamp int64 `protobuf:"varint,6,opt,name=prepare_timestamp,json=prepareTimestamp,proto3" json:"prepare_timestamp,omitempty"`
 	// With prepared: the receiver's loss count in the prepare record that lists it. Needs format version 4.
-	LossCount     *uint64 `protobuf:"varint,200,opt,name=loss_count,json=lossCount,proto3,oneof" json:"loss_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LossCount *uint64 `protobuf:"varint,200,opt,name=loss_count,json=lossCount,proto3,oneof" json:"loss_count,omitempty"`
+	// With prepared: those of the sender's record. While that session's lease names the transaction,
+	// a receiver without a record awaits its commit, unless conflict is set.
+	SessionId     uint64 `protobuf:"fixed64,600,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	SessionNumber uint64 `protobuf:"varint,601,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
+	// With prepared: the sender, which wants a RecordNotice if the answer is undecided. Needs format version 4.
+	SubscriberPartitionId uint64 `protobuf:"varint,602,opt,name=subscriber_partition_id,json=subscriberPartitionId,proto3" json:"subscriber_partition_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -2711,6 +2775,27 @@ func (x *Status) GetPrepareTimestamp() int64 {
 func (x *Status) GetLossCount() uint64 {
 	if x != nil && x.LossCount != nil {
 		return *x.LossCount
+	}
+	return 0
+}
+
+func (x *Status) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *Status) GetSessionNumber() uint64 {
+	if x != nil {
+		return x.SessionNumber
+	}
+	return 0
+}
+
+func (x *Status) GetSubscriberPartitionId() uint64 {
+	if x != nil {
+		return x.SubscriberPartitionId
 	}
 	return 0
 }
@@ -2903,7 +2988,7 @@ func (x *Read) GetTimestamp() int64 {
 	return 0
 }
 
-// Resets the idle time of open transactions on the partition.
+// Resets the idle time of open transactions on the partition. Only clients of format version 3 send it.
 type KeepAlive struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TransactionIds [][]byte               `protobuf:"bytes,1,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
@@ -3730,7 +3815,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\rrestore.proto\"\xca\x11\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\rrestore.proto\"\xc6\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3767,7 +3852,8 @@ const file_client_proto_rawDesc = "" +
 	"updateFeed\x126\n" +
 	"\n" +
 	"sync_feeds\x18\x80\x04 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12<\n" +
-	"\fread_changes\x18\x81\x04 \x01(\v2\x16.handoffdb.ReadChangesH\x00R\vreadChanges\x125\n" +
+	"\fread_changes\x18\x81\x04 \x01(\v2\x16.handoffdb.ReadChangesH\x00R\vreadChanges\x12?\n" +
+	"\rrecord_notice\x18\xd9\x04 \x01(\v2\x17.handoffdb.RecordNoticeH\x00R\frecordNotice\x125\n" +
 	"\n" +
 	"get_routes\x18  \x01(\v2\x14.handoffdb.GetRoutesH\x00R\tgetRoutes\x12B\n" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
@@ -3781,9 +3867,10 @@ const file_client_proto_rawDesc = "" +
 	"\vaccept_loss\x185 \x01(\v2\x15.handoffdb.AcceptLossH\x00R\n" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
-	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrapB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xf5\n" +
-	"\n" +
+	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrap\x129\n" +
+	"\vrenew_lease\x18\xd8\x04 \x01(\v2\x15.handoffdb.RenewLeaseH\x00R\n" +
+	"renewLeaseB\x06\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\x9b\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3819,7 +3906,8 @@ const file_client_proto_rawDesc = "" +
 	"\x15unknown_partition_ids\x18\xab\x01 \x03(\x04R\x13unknownPartitionIds\x12:\n" +
 	"\fexpiry_bound\x18\x8c\x01 \x01(\v2\x16.handoffdb.ExpiryBoundR\vexpiryBound\x120\n" +
 	"\x14has_stale_loss_count\x18\xc8\x01 \x01(\bR\x11hasStaleLossCount\x12\x1c\n" +
-	"\towner_tag\x18\x98\x02 \x01(\rR\bownerTag\"J\n" +
+	"\towner_tag\x18\x98\x02 \x01(\rR\bownerTag\x12$\n" +
+	"\ris_subscribed\x18\xd8\x04 \x01(\bR\fisSubscribed\"J\n" +
 	"\vExpiryBound\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -3844,7 +3932,7 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\bR\x16participantUnavailable\x12\x1f\n" +
 	"\n" +
 	"unexecuted\x18\xc8\x01 \x01(\bR\n" +
-	"unexecuted\"\xe0\x03\n" +
+	"unexecuted\"\xa8\x04\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -3861,7 +3949,10 @@ const file_client_proto_rawDesc = "" +
 	"\x19answered_statement_number\x18\x11 \x01(\rR\x17answeredStatementNumber\x12'\n" +
 	"\x0fhas_loss_counts\x18\xc8\x01 \x01(\bR\rhasLossCounts\x12\x1e\n" +
 	"\n" +
-	"loss_count\x18\xc9\x01 \x01(\x04R\tlossCount\"\xc5\x01\n" +
+	"loss_count\x18\xc9\x01 \x01(\x04R\tlossCount\x12\x1e\n" +
+	"\n" +
+	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
+	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3920,7 +4011,7 @@ const file_client_proto_rawDesc = "" +
 	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12\x1d\n" +
 	"\n" +
 	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\x12%\n" +
-	"\x0eabort_receipts\x18\x03 \x03(\x06R\rabortReceipts\"\xff\x01\n" +
+	"\x0eabort_receipts\x18\x03 \x03(\x06R\rabortReceipts\"\x80\x03\n" +
 	"\x06Status\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\x12\x1d\n" +
@@ -3930,7 +4021,11 @@ const file_client_proto_rawDesc = "" +
 	"\bprepared\x18\x05 \x01(\bR\bprepared\x12+\n" +
 	"\x11prepare_timestamp\x18\x06 \x01(\x03R\x10prepareTimestamp\x12#\n" +
 	"\n" +
-	"loss_count\x18\xc8\x01 \x01(\x04H\x00R\tlossCount\x88\x01\x01B\r\n" +
+	"loss_count\x18\xc8\x01 \x01(\x04H\x00R\tlossCount\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
+	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\x127\n" +
+	"\x17subscriber_partition_id\x18\xda\x04 \x01(\x04R\x15subscriberPartitionIdB\r\n" +
 	"\v_loss_count\"\xd1\x02\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
@@ -4110,24 +4205,26 @@ var file_client_proto_goTypes = []any{
 	(*UpdateFeed)(nil),             // 45: handoffdb.UpdateFeed
 	(*SyncFeeds)(nil),              // 46: handoffdb.SyncFeeds
 	(*ReadChanges)(nil),            // 47: handoffdb.ReadChanges
-	(*ResumePartition)(nil),        // 48: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 49: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 50: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 51: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 52: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 53: handoffdb.Bootstrap
-	(*Route)(nil),                  // 54: handoffdb.Route
-	(*Routes)(nil),                 // 55: handoffdb.Routes
-	(*NodeStatus)(nil),             // 56: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 57: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 58: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 59: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 60: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 61: handoffdb.CutReply
-	(*FeedCatalog)(nil),            // 62: handoffdb.FeedCatalog
-	(*ChangePages)(nil),            // 63: handoffdb.ChangePages
-	(*ClusterUpgrade)(nil),         // 64: handoffdb.ClusterUpgrade
-	(*ClusterPolicy)(nil),          // 65: handoffdb.ClusterPolicy
+	(*RecordNotice)(nil),           // 48: handoffdb.RecordNotice
+	(*ResumePartition)(nil),        // 49: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 50: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 51: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 52: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 53: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 54: handoffdb.Bootstrap
+	(*RenewLease)(nil),             // 55: handoffdb.RenewLease
+	(*Route)(nil),                  // 56: handoffdb.Route
+	(*Routes)(nil),                 // 57: handoffdb.Routes
+	(*NodeStatus)(nil),             // 58: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 59: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 60: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 61: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 62: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 63: handoffdb.CutReply
+	(*FeedCatalog)(nil),            // 64: handoffdb.FeedCatalog
+	(*ChangePages)(nil),            // 65: handoffdb.ChangePages
+	(*ClusterUpgrade)(nil),         // 66: handoffdb.ClusterUpgrade
+	(*ClusterPolicy)(nil),          // 67: handoffdb.ClusterPolicy
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -4154,58 +4251,60 @@ var file_client_proto_depIdxs = []int32{
 	45, // 21: handoffdb.Request.update_feed:type_name -> handoffdb.UpdateFeed
 	46, // 22: handoffdb.Request.sync_feeds:type_name -> handoffdb.SyncFeeds
 	47, // 23: handoffdb.Request.read_changes:type_name -> handoffdb.ReadChanges
-	36, // 24: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	37, // 25: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	41, // 26: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	38, // 27: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	40, // 28: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	39, // 29: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	48, // 30: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	49, // 31: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	50, // 32: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	51, // 33: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	52, // 34: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	53, // 35: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	11, // 36: handoffdb.Response.error:type_name -> handoffdb.Error
-	19, // 37: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	25, // 38: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	54, // 39: handoffdb.Response.route:type_name -> handoffdb.Route
-	10, // 40: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	55, // 41: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	56, // 42: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	57, // 43: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	58, // 44: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	59, // 45: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	60, // 46: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	61, // 47: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	62, // 48: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
-	63, // 49: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
-	8,  // 50: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
-	1,  // 51: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	54, // 52: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 53: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 54: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	17, // 55: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	18, // 56: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	12, // 57: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	13, // 58: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	15, // 59: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	16, // 60: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	12, // 61: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	14, // 62: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	13, // 63: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	25, // 64: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 65: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 66: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	16, // 67: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	16, // 68: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
-	64, // 69: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	65, // 70: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	48, // 24: handoffdb.Request.record_notice:type_name -> handoffdb.RecordNotice
+	36, // 25: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	37, // 26: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	41, // 27: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	38, // 28: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	40, // 29: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	39, // 30: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	49, // 31: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	50, // 32: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	51, // 33: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	52, // 34: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	53, // 35: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	54, // 36: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	55, // 37: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
+	11, // 38: handoffdb.Response.error:type_name -> handoffdb.Error
+	19, // 39: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	25, // 40: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	56, // 41: handoffdb.Response.route:type_name -> handoffdb.Route
+	10, // 42: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	57, // 43: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	58, // 44: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	59, // 45: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	60, // 46: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	61, // 47: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	62, // 48: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	63, // 49: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	64, // 50: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
+	65, // 51: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
+	8,  // 52: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
+	1,  // 53: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	56, // 54: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 55: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 56: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	17, // 57: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	18, // 58: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	12, // 59: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	13, // 60: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	15, // 61: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	16, // 62: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	12, // 63: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	14, // 64: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	13, // 65: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	25, // 66: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 67: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 68: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	16, // 69: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	16, // 70: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	66, // 71: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	67, // 72: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -4218,6 +4317,7 @@ func file_client_proto_init() {
 	file_diagnostics_proto_init()
 	file_feed_proto_init()
 	file_identity_proto_init()
+	file_lease_proto_init()
 	file_restore_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_AcquirePermits)(nil),
@@ -4242,6 +4342,7 @@ func file_client_proto_init() {
 		(*Request_UpdateFeed)(nil),
 		(*Request_SyncFeeds)(nil),
 		(*Request_ReadChanges)(nil),
+		(*Request_RecordNotice)(nil),
 		(*Request_GetRoutes)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_Drain)(nil),
@@ -4254,6 +4355,7 @@ func file_client_proto_init() {
 		(*Request_AcceptLoss)(nil),
 		(*Request_LockRecovery)(nil),
 		(*Request_Bootstrap)(nil),
+		(*Request_RenewLease)(nil),
 	}
 	file_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_client_proto_msgTypes[18].OneofWrappers = []any{}

@@ -57,10 +57,11 @@ var permissions = map[protoreflect.Name]struct {
 		"commit.header.id": useTransactionID, "commit.mutations.key": useKey, "commit.mutations.value": useUnchecked,
 		"commit.conditions.key": useKey, "commit.conditions.value": useUnchecked,
 	}},
-	"finish":     {applications, fieldUses{"finish.transaction_id": useTransactionID, "finish.outcome.key": useUnchecked}},
-	"keep_alive": {applications, fieldUses{"keep_alive.transaction_ids": useTransactionID, "keep_alive.span": useUnchecked}},
-	"release":    {applications, fieldUses{"release.transaction_ids": useTransactionID, "release.fenced_ids": useTransactionID}},
-	"cut":        {applications, nil},
+	"finish":      {applications, fieldUses{"finish.transaction_id": useTransactionID, "finish.outcome.key": useUnchecked}},
+	"keep_alive":  {applications, fieldUses{"keep_alive.transaction_ids": useTransactionID, "keep_alive.span": useUnchecked}},
+	"renew_lease": {[]Role{RoleApplication}, fieldUses{}},
+	"release":     {applications, fieldUses{"release.transaction_ids": useTransactionID, "release.fenced_ids": useTransactionID}},
+	"cut":         {applications, nil},
 
 	"read_changes": {applicationsAndReaders, fieldUses{
 		"read_changes.queries.start": useRangeStart, "read_changes.queries.end": useKey, "read_changes.queries.position.transaction_id": useUnchecked,

@@ -20,6 +20,9 @@ const LossCounts Feature = 4
 // OwnerTags admits certificates with key prefixes, whose transaction IDs have an api.OwnerTag.
 const OwnerTags Feature = 4
 
+// SessionLeases puts the session in prepare records and status queries, and adds subscriptions to records.
+const SessionLeases Feature = 4
+
 // SplitOffRows keeps a replica that has missed a split until the new partitions have answered a
 // peerpb.RangeQuery, and lets an unsafe recovery give them its rows.
 const SplitOffRows Feature = 4

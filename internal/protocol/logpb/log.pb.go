@@ -559,7 +559,10 @@ type TransactionRecord struct {
 	// Commit.digest. Needs format version 3, and is 0 before.
 	CommitDigest uint64 `protobuf:"fixed64,7,opt,name=commit_digest,json=commitDigest,proto3" json:"commit_digest,omitempty"`
 	// In a prepare record: Commit.loss_counts. Needs format version 4.
-	LossCounts    []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
+	LossCounts []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
+	// In a prepare record: those of TransactionHeader. Needs format version 4.
+	SessionId     uint64 `protobuf:"fixed64,600,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	SessionNumber uint64 `protobuf:"varint,601,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +651,20 @@ func (x *TransactionRecord) GetLossCounts() []uint64 {
 		return x.LossCounts
 	}
 	return nil
+}
+
+func (x *TransactionRecord) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *TransactionRecord) GetSessionNumber() uint64 {
+	if x != nil {
+		return x.SessionNumber
+	}
+	return 0
 }
 
 // An open transaction in a handoff.
@@ -2313,7 +2330,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x19\n" +
 	"\bis_range\x18\x03 \x01(\bR\aisRange\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\fR\x03end\"\x9c\x02\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\"\xe4\x02\n" +
 	"\x11TransactionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12+\n" +
@@ -2323,7 +2340,10 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\bpriority\x18\x06 \x01(\x03R\bpriority\x12#\n" +
 	"\rcommit_digest\x18\a \x01(\x06R\fcommitDigest\x12 \n" +
 	"\vloss_counts\x18\xc8\x01 \x03(\x04R\n" +
-	"lossCounts\"\x8c\x02\n" +
+	"lossCounts\x12\x1e\n" +
+	"\n" +
+	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
+	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\"\x8c\x02\n" +
 	"\x12TransactionContext\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x12+\n" +
 	"\x06writes\x18\x02 \x03(\v2\x13.handoffdb.MutationR\x06writes\x12%\n" +

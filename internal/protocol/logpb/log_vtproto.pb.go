@@ -681,6 +681,21 @@ func (m *TransactionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SessionNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionNumber))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.SessionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SessionId))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc1
+	}
 	if len(m.LossCounts) > 0 {
 		var pksize2 int
 		for _, num := range m.LossCounts {
@@ -2613,6 +2628,12 @@ func (m *TransactionRecord) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SessionId != 0 {
+		n += 10
+	}
+	if m.SessionNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4585,6 +4606,35 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LossCounts", wireType)
+			}
+		case 600:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			m.SessionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionNumber", wireType)
+			}
+			m.SessionNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -9484,6 +9534,35 @@ func (m *TransactionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LossCounts", wireType)
+			}
+		case 600:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			m.SessionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionNumber", wireType)
+			}
+			m.SessionNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -11,6 +11,7 @@ var (
 	statusType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitStatus, classify: classifyStatus, validate: validateStatus}
 	plainStatusType      = Type{Handler: HandlerTransactions, Access: AccessRead, visitScope: visitStatus, classify: classifyStatus, validate: validateStatus}
 	listTransactionsType = Type{Handler: HandlerTransactions, Access: AccessInspect, classify: classifyAsBulk, IsListing: true}
+	recordNoticeType     = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsStarted, validate: validateRecordNotice, IsOneWay: true}
 	resolveAbsentType    = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsBulk}
 
 	readType         = Type{Handler: HandlerReads, Access: AccessRead, visitScope: visitRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
@@ -33,8 +34,10 @@ var (
 	placementType = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent}
 	splitType     = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit}
 
-	routeLookupType        = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
-	routeListingType       = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, IsListing: true}
+	routeLookupType  = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
+	routeListingType = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, IsListing: true}
+	// Only the client of a session knows its random ID.
+	renewLeaseType         = Type{Handler: HandlerNode, Access: AccessWrite, visitScope: visitNothing, classify: classifyAsUrgent}
 	nodeStatusType         = Type{Handler: HandlerNode, Access: AccessInspect, classify: classifyAsUrgent, IsListing: true}
 	listingNodeCommandType = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, IsListing: true}
 	nodeCommandType        = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent}
@@ -63,6 +66,10 @@ func Describe(request *api.Request) *Type {
 		return &statusType
 	case *api.Request_ListTransactions:
 		return &listTransactionsType
+	case *api.Request_RecordNotice:
+		return &recordNoticeType
+	case *api.Request_RenewLease:
+		return &renewLeaseType
 	case *api.Request_ResolveAbsent:
 		return &resolveAbsentType
 	case *api.Request_Read:

@@ -172,6 +172,11 @@ func validateStatus(c requestCheck, request *api.Request) error {
 	return c.err
 }
 
+func validateRecordNotice(c requestCheck, request *api.Request) error {
+	c.checkID(request.GetRecordNotice().GetTransactionId())
+	return c.err
+}
+
 func validateRead(c requestCheck, request *api.Request) error {
 	read := request.GetRead()
 	c.checkReads(len(read.Keys), read.Range)
