@@ -59,7 +59,7 @@ var permissions = map[protoreflect.Name]struct {
 	}},
 	"finish":      {applications, fieldUses{"finish.transaction_id": useTransactionID, "finish.outcome.key": useUnchecked}},
 	"keep_alive":  {applications, fieldUses{"keep_alive.transaction_ids": useTransactionID, "keep_alive.span": useUnchecked}},
-	"renew_lease": {[]Role{RoleApplication}, fieldUses{}},
+	"renew_lease": {applications, fieldUses{}},
 	"release":     {applications, fieldUses{"release.transaction_ids": useTransactionID, "release.fenced_ids": useTransactionID}},
 	"cut":         {applications, nil},
 
@@ -72,7 +72,7 @@ var permissions = map[protoreflect.Name]struct {
 
 	"transfer_leader": {}, "split": {}, "move_replica": {}, "restore": {}, "drain": {},
 	"announce": {}, "find_split_key": {}, "leave": {}, "resume_partition": {}, "abandon_voters": {},
-	"list_incomplete": {}, "accept_loss": {}, "lock_recovery": {}, "resolve_absent": {}, "bootstrap": {},
+	"list_incomplete": {}, "accept_loss": {}, "lock_recovery": {}, "resolve_absent": {}, "record_notice": {}, "bootstrap": {},
 }
 
 func newConnectionState(certificate *x509.Certificate) *tls.ConnectionState {
