@@ -462,6 +462,7 @@ type Request struct {
 	//	*Request_SyncFeeds
 	//	*Request_ReadChanges
 	//	*Request_RecordNotice
+	//	*Request_LogCheck
 	//	*Request_GetRoutes
 	//	*Request_GetNodeStatus
 	//	*Request_Drain
@@ -475,6 +476,7 @@ type Request struct {
 	//	*Request_LockRecovery
 	//	*Request_Bootstrap
 	//	*Request_RenewLease
+	//	*Request_GetDigest
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -787,6 +789,15 @@ func (x *Request) GetRecordNotice() *RecordNotice {
 	return nil
 }
 
+func (x *Request) GetLogCheck() *LogCheck {
+	if x != nil {
+		if x, ok := x.Body.(*Request_LogCheck); ok {
+			return x.LogCheck
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetRoutes() *GetRoutes {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetRoutes); ok {
@@ -904,6 +915,15 @@ func (x *Request) GetRenewLease() *RenewLease {
 	return nil
 }
 
+func (x *Request) GetGetDigest() *GetDigest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetDigest); ok {
+			return x.GetDigest
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1002,6 +1022,10 @@ type Request_RecordNotice struct {
 	RecordNotice *RecordNotice `protobuf:"bytes,601,opt,name=record_notice,json=recordNotice,proto3,oneof"`
 }
 
+type Request_LogCheck struct {
+	LogCheck *LogCheck `protobuf:"bytes,650,opt,name=log_check,json=logCheck,proto3,oneof"`
+}
+
 type Request_GetRoutes struct {
 	// Requests to the node.
 	GetRoutes *GetRoutes `protobuf:"bytes,32,opt,name=get_routes,json=getRoutes,proto3,oneof"`
@@ -1055,6 +1079,10 @@ type Request_RenewLease struct {
 	RenewLease *RenewLease `protobuf:"bytes,600,opt,name=renew_lease,json=renewLease,proto3,oneof"`
 }
 
+type Request_GetDigest struct {
+	GetDigest *GetDigest `protobuf:"bytes,651,opt,name=get_digest,json=getDigest,proto3,oneof"`
+}
+
 func (*Request_AcquirePermits) isRequest_Body() {}
 
 func (*Request_Statement) isRequest_Body() {}
@@ -1101,6 +1129,8 @@ func (*Request_ReadChanges) isRequest_Body() {}
 
 func (*Request_RecordNotice) isRequest_Body() {}
 
+func (*Request_LogCheck) isRequest_Body() {}
+
 func (*Request_GetRoutes) isRequest_Body() {}
 
 func (*Request_GetNodeStatus) isRequest_Body() {}
@@ -1126,6 +1156,8 @@ func (*Request_LockRecovery) isRequest_Body() {}
 func (*Request_Bootstrap) isRequest_Body() {}
 
 func (*Request_RenewLease) isRequest_Body() {}
+
+func (*Request_GetDigest) isRequest_Body() {}
 
 // A response holds an error, or the result field that its request names.
 type Response struct {
@@ -1180,7 +1212,8 @@ type Response struct {
 	// With routes or PERMISSION_DENIED: the OwnerTag that the transaction IDs of this connection must have, if any.
 	OwnerTag uint32 `protobuf:"varint,280,opt,name=owner_tag,json=ownerTag,proto3" json:"owner_tag,omitempty"`
 	// With an undecided outcome: Status.subscriber_partition_id gets a RecordNotice, unless the leader changes.
-	IsSubscribed  bool `protobuf:"varint,600,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
+	IsSubscribed  bool           `protobuf:"varint,600,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
+	Digest        *ReplicaDigest `protobuf:"bytes,650,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1430,6 +1463,13 @@ func (x *Response) GetIsSubscribed() bool {
 		return x.IsSubscribed
 	}
 	return false
+}
+
+func (x *Response) GetDigest() *ReplicaDigest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 // Lets a client choose IDs that are not expired, after a clock that was ahead has been corrected.
@@ -3516,8 +3556,12 @@ type GetNodeStatus struct {
 	ActivityAfter int64 `protobuf:"varint,10,opt,name=activity_after,json=activityAfter,proto3" json:"activity_after,omitempty"`
 	// If not 0, requests one page of the replicas, from this ID on.
 	MinPartitionId uint64 `protobuf:"varint,11,opt,name=min_partition_id,json=minPartitionId,proto3" json:"min_partition_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Fill in NodeStatus.loop_loads.
+	WithLoad bool `protobuf:"varint,650,opt,name=with_load,json=withLoad,proto3" json:"with_load,omitempty"`
+	// With with_load: omit everything else, which costs nothing per replica.
+	LoadOnly      bool `protobuf:"varint,651,opt,name=load_only,json=loadOnly,proto3" json:"load_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatus) Reset() {
@@ -3583,6 +3627,20 @@ func (x *GetNodeStatus) GetMinPartitionId() uint64 {
 		return x.MinPartitionId
 	}
 	return 0
+}
+
+func (x *GetNodeStatus) GetWithLoad() bool {
+	if x != nil {
+		return x.WithLoad
+	}
+	return false
+}
+
+func (x *GetNodeStatus) GetLoadOnly() bool {
+	if x != nil {
+		return x.LoadOnly
+	}
+	return false
 }
 
 // Tells a node decisions that are committed in the metadata partition, which it
@@ -3815,7 +3873,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\rrestore.proto\"\xc6\x12\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xb3\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3853,7 +3911,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"sync_feeds\x18\x80\x04 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12<\n" +
 	"\fread_changes\x18\x81\x04 \x01(\v2\x16.handoffdb.ReadChangesH\x00R\vreadChanges\x12?\n" +
-	"\rrecord_notice\x18\xd9\x04 \x01(\v2\x17.handoffdb.RecordNoticeH\x00R\frecordNotice\x125\n" +
+	"\rrecord_notice\x18\xd9\x04 \x01(\v2\x17.handoffdb.RecordNoticeH\x00R\frecordNotice\x123\n" +
+	"\tlog_check\x18\x8a\x05 \x01(\v2\x13.handoffdb.LogCheckH\x00R\blogCheck\x125\n" +
 	"\n" +
 	"get_routes\x18  \x01(\v2\x14.handoffdb.GetRoutesH\x00R\tgetRoutes\x12B\n" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
@@ -3869,8 +3928,10 @@ const file_client_proto_rawDesc = "" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrap\x129\n" +
 	"\vrenew_lease\x18\xd8\x04 \x01(\v2\x15.handoffdb.RenewLeaseH\x00R\n" +
-	"renewLeaseB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\x9b\v\n" +
+	"renewLease\x126\n" +
+	"\n" +
+	"get_digest\x18\x8b\x05 \x01(\v2\x14.handoffdb.GetDigestH\x00R\tgetDigestB\x06\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xce\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3907,7 +3968,8 @@ const file_client_proto_rawDesc = "" +
 	"\fexpiry_bound\x18\x8c\x01 \x01(\v2\x16.handoffdb.ExpiryBoundR\vexpiryBound\x120\n" +
 	"\x14has_stale_loss_count\x18\xc8\x01 \x01(\bR\x11hasStaleLossCount\x12\x1c\n" +
 	"\towner_tag\x18\x98\x02 \x01(\rR\bownerTag\x12$\n" +
-	"\ris_subscribed\x18\xd8\x04 \x01(\bR\fisSubscribed\"J\n" +
+	"\ris_subscribed\x18\xd8\x04 \x01(\bR\fisSubscribed\x121\n" +
+	"\x06digest\x18\x8a\x05 \x01(\v2\x18.handoffdb.ReplicaDigestR\x06digest\"J\n" +
 	"\vExpiryBound\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -4074,7 +4136,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
 	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12#\n" +
-	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"\xcf\x01\n" +
+	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"\x8b\x02\n" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +
 	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +
@@ -4082,7 +4144,9 @@ const file_client_proto_rawDesc = "" +
 	"\x11diagnostics_limit\x18\x03 \x01(\rR\x10diagnosticsLimit\x12%\n" +
 	"\x0eactivity_after\x18\n" +
 	" \x01(\x03R\ractivityAfter\x12(\n" +
-	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId\"\xfb\x01\n" +
+	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId\x12\x1c\n" +
+	"\twith_load\x18\x8a\x05 \x01(\bR\bwithLoad\x12\x1c\n" +
+	"\tload_only\x18\x8b\x05 \x01(\bR\bloadOnly\"\xfb\x01\n" +
 	"\bAnnounce\x12(\n" +
 	"\x10removed_node_ids\x18\x01 \x03(\x04R\x0eremovedNodeIds\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x123\n" +
@@ -4206,25 +4270,28 @@ var file_client_proto_goTypes = []any{
 	(*SyncFeeds)(nil),              // 46: handoffdb.SyncFeeds
 	(*ReadChanges)(nil),            // 47: handoffdb.ReadChanges
 	(*RecordNotice)(nil),           // 48: handoffdb.RecordNotice
-	(*ResumePartition)(nil),        // 49: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 50: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 51: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 52: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 53: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 54: handoffdb.Bootstrap
-	(*RenewLease)(nil),             // 55: handoffdb.RenewLease
-	(*Route)(nil),                  // 56: handoffdb.Route
-	(*Routes)(nil),                 // 57: handoffdb.Routes
-	(*NodeStatus)(nil),             // 58: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 59: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 60: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 61: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 62: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 63: handoffdb.CutReply
-	(*FeedCatalog)(nil),            // 64: handoffdb.FeedCatalog
-	(*ChangePages)(nil),            // 65: handoffdb.ChangePages
-	(*ClusterUpgrade)(nil),         // 66: handoffdb.ClusterUpgrade
-	(*ClusterPolicy)(nil),          // 67: handoffdb.ClusterPolicy
+	(*LogCheck)(nil),               // 49: handoffdb.LogCheck
+	(*ResumePartition)(nil),        // 50: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 51: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 52: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 53: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 54: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 55: handoffdb.Bootstrap
+	(*RenewLease)(nil),             // 56: handoffdb.RenewLease
+	(*GetDigest)(nil),              // 57: handoffdb.GetDigest
+	(*Route)(nil),                  // 58: handoffdb.Route
+	(*Routes)(nil),                 // 59: handoffdb.Routes
+	(*NodeStatus)(nil),             // 60: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 61: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 62: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 63: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 64: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 65: handoffdb.CutReply
+	(*FeedCatalog)(nil),            // 66: handoffdb.FeedCatalog
+	(*ChangePages)(nil),            // 67: handoffdb.ChangePages
+	(*ReplicaDigest)(nil),          // 68: handoffdb.ReplicaDigest
+	(*ClusterUpgrade)(nil),         // 69: handoffdb.ClusterUpgrade
+	(*ClusterPolicy)(nil),          // 70: handoffdb.ClusterPolicy
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -4252,59 +4319,62 @@ var file_client_proto_depIdxs = []int32{
 	46, // 22: handoffdb.Request.sync_feeds:type_name -> handoffdb.SyncFeeds
 	47, // 23: handoffdb.Request.read_changes:type_name -> handoffdb.ReadChanges
 	48, // 24: handoffdb.Request.record_notice:type_name -> handoffdb.RecordNotice
-	36, // 25: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	37, // 26: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	41, // 27: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	38, // 28: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	40, // 29: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	39, // 30: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	49, // 31: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	50, // 32: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	51, // 33: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	52, // 34: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	53, // 35: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	54, // 36: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	55, // 37: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
-	11, // 38: handoffdb.Response.error:type_name -> handoffdb.Error
-	19, // 39: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	25, // 40: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	56, // 41: handoffdb.Response.route:type_name -> handoffdb.Route
-	10, // 42: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	57, // 43: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	58, // 44: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	59, // 45: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	60, // 46: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	61, // 47: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	62, // 48: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	63, // 49: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	64, // 50: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
-	65, // 51: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
-	8,  // 52: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
-	1,  // 53: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	56, // 54: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 55: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 56: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	17, // 57: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	18, // 58: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	12, // 59: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	13, // 60: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	15, // 61: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	16, // 62: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	12, // 63: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	14, // 64: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	13, // 65: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	25, // 66: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 67: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 68: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	16, // 69: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	16, // 70: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
-	66, // 71: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	67, // 72: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	49, // 25: handoffdb.Request.log_check:type_name -> handoffdb.LogCheck
+	36, // 26: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	37, // 27: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	41, // 28: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	38, // 29: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	40, // 30: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	39, // 31: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	50, // 32: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	51, // 33: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	52, // 34: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	53, // 35: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	54, // 36: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	55, // 37: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	56, // 38: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
+	57, // 39: handoffdb.Request.get_digest:type_name -> handoffdb.GetDigest
+	11, // 40: handoffdb.Response.error:type_name -> handoffdb.Error
+	19, // 41: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	25, // 42: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	58, // 43: handoffdb.Response.route:type_name -> handoffdb.Route
+	10, // 44: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	59, // 45: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	60, // 46: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	61, // 47: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	62, // 48: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	63, // 49: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	64, // 50: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	65, // 51: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	66, // 52: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
+	67, // 53: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
+	8,  // 54: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
+	68, // 55: handoffdb.Response.digest:type_name -> handoffdb.ReplicaDigest
+	1,  // 56: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	58, // 57: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 58: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 59: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	17, // 60: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	18, // 61: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	12, // 62: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	13, // 63: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	15, // 64: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	16, // 65: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	12, // 66: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	14, // 67: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	13, // 68: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	25, // 69: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 70: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 71: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	16, // 72: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	16, // 73: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	69, // 74: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	70, // 75: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -4318,6 +4388,7 @@ func file_client_proto_init() {
 	file_feed_proto_init()
 	file_identity_proto_init()
 	file_lease_proto_init()
+	file_replica_check_proto_init()
 	file_restore_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_AcquirePermits)(nil),
@@ -4343,6 +4414,7 @@ func file_client_proto_init() {
 		(*Request_SyncFeeds)(nil),
 		(*Request_ReadChanges)(nil),
 		(*Request_RecordNotice)(nil),
+		(*Request_LogCheck)(nil),
 		(*Request_GetRoutes)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_Drain)(nil),
@@ -4356,6 +4428,7 @@ func file_client_proto_init() {
 		(*Request_LockRecovery)(nil),
 		(*Request_Bootstrap)(nil),
 		(*Request_RenewLease)(nil),
+		(*Request_GetDigest)(nil),
 	}
 	file_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_client_proto_msgTypes[18].OneofWrappers = []any{}

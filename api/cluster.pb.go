@@ -2008,8 +2008,12 @@ type NodeStatus struct {
 	BuildVersion string `protobuf:"bytes,471,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
 	// The partitions that the node leads, and whose replicas violate the policy. Omitted with leaders_only.
 	MisplacedCount uint32 `protobuf:"varint,472,opt,name=misplaced_count,json=misplacedCount,proto3" json:"misplaced_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See GetNodeStatus.with_load. In the order of the loops.
+	LoopLoads []*LoopLoad `protobuf:"bytes,650,rep,name=loop_loads,json=loopLoads,proto3" json:"loop_loads,omitempty"`
+	// The size of the volume of the data directory, or 0 if that is unknown.
+	DiskCapacityBytes uint64 `protobuf:"varint,651,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2227,6 +2231,20 @@ func (x *NodeStatus) GetBuildVersion() string {
 func (x *NodeStatus) GetMisplacedCount() uint32 {
 	if x != nil {
 		return x.MisplacedCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLoopLoads() []*LoopLoad {
+	if x != nil {
+		return x.LoopLoads
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDiskCapacityBytes() uint64 {
+	if x != nil {
+		return x.DiskCapacityBytes
 	}
 	return 0
 }
@@ -2843,7 +2861,8 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\thandoffdb\"\xd6\x04\n" +
+	"\rcluster.proto\x12\thandoffdb\x1a\n" +
+	"load.proto\"\xd6\x04\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -3005,7 +3024,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
 	"abortCount\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xcc\t\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xb2\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.handoffdb.NodeInfoR\x04node\x12\x1a\n" +
@@ -3037,7 +3057,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12split_awaiting_ids\x18e \x03(\x04R\x10splitAwaitingIds\x121\n" +
 	"\x06policy\x18\xd6\x03 \x01(\v2\x18.handoffdb.ClusterPolicyR\x06policy\x12$\n" +
 	"\rbuild_version\x18\xd7\x03 \x01(\tR\fbuildVersion\x12(\n" +
-	"\x0fmisplaced_count\x18\xd8\x03 \x01(\rR\x0emisplacedCount\x1a;\n" +
+	"\x0fmisplaced_count\x18\xd8\x03 \x01(\rR\x0emisplacedCount\x123\n" +
+	"\n" +
+	"loop_loads\x18\x8a\x05 \x03(\v2\x13.handoffdb.LoopLoadR\tloopLoads\x12/\n" +
+	"\x13disk_capacity_bytes\x18\x8b\x05 \x01(\x04R\x11diskCapacityBytes\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +
@@ -3162,6 +3185,7 @@ var file_cluster_proto_goTypes = []any{
 	(*IncompleteTransaction)(nil),  // 32: handoffdb.IncompleteTransaction
 	nil,                            // 33: handoffdb.NodeStatus.CountersEntry
 	nil,                            // 34: handoffdb.ListIncomplete.ClocksEntry
+	(*LoopLoad)(nil),               // 35: handoffdb.LoopLoad
 }
 var file_cluster_proto_depIdxs = []int32{
 	6,  // 0: handoffdb.Descriptor.resumed_history:type_name -> handoffdb.ResumedHistory
@@ -3193,16 +3217,17 @@ var file_cluster_proto_depIdxs = []int32{
 	23, // 26: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
 	25, // 27: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
 	10, // 28: handoffdb.NodeStatus.policy:type_name -> handoffdb.ClusterPolicy
-	4,  // 29: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	16, // 30: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	4,  // 31: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	34, // 32: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	32, // 33: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	35, // 29: handoffdb.NodeStatus.loop_loads:type_name -> handoffdb.LoopLoad
+	4,  // 30: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	16, // 31: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 32: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	34, // 33: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	32, // 34: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3210,6 +3235,7 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_load_proto_init()
 	file_cluster_proto_msgTypes[13].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[26].OneofWrappers = []any{}

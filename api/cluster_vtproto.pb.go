@@ -1643,6 +1643,27 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskCapacityBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskCapacityBytes))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.LoopLoads) > 0 {
+		for iNdEx := len(m.LoopLoads) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LoopLoads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x28
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.MisplacedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MisplacedCount))
 		i--
@@ -3243,6 +3264,15 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.MisplacedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MisplacedCount))
+	}
+	if len(m.LoopLoads) > 0 {
+		for _, e := range m.LoopLoads {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.DiskCapacityBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskCapacityBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8485,6 +8515,59 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MisplacedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 650:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopLoads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoopLoads = append(m.LoopLoads, &LoopLoad{})
+			if err := m.LoopLoads[len(m.LoopLoads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 651:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskCapacityBytes", wireType)
+			}
+			m.DiskCapacityBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskCapacityBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15061,6 +15144,59 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MisplacedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 650:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopLoads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoopLoads = append(m.LoopLoads, &LoopLoad{})
+			if err := m.LoopLoads[len(m.LoopLoads)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 651:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskCapacityBytes", wireType)
+			}
+			m.DiskCapacityBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskCapacityBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -71,7 +71,7 @@ var permissions = map[protoreflect.Name]struct {
 	"get_node_status": {readers, nil}, "list_transactions": {readers, nil},
 
 	"transfer_leader": {}, "split": {}, "move_replica": {}, "restore": {}, "drain": {},
-	"announce": {}, "find_split_key": {}, "leave": {}, "resume_partition": {}, "abandon_voters": {},
+	"announce": {}, "find_split_key": {}, "get_digest": {}, "log_check": {}, "leave": {}, "resume_partition": {}, "abandon_voters": {},
 	"list_incomplete": {}, "accept_loss": {}, "lock_recovery": {}, "resolve_absent": {}, "record_notice": {}, "bootstrap": {},
 }
 

@@ -54,6 +54,7 @@ type Command struct {
 	//	*Command_FeedCatalog
 	//	*Command_SyncFeeds
 	//	*Command_TrimChanges
+	//	*Command_CheckId
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -312,6 +313,15 @@ func (x *Command) GetTrimChanges() int64 {
 	return 0
 }
 
+func (x *Command) GetCheckId() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_CheckId); ok {
+			return x.CheckId
+		}
+	}
+	return 0
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -427,6 +437,11 @@ type Command_TrimChanges struct {
 	TrimChanges int64 `protobuf:"varint,512,opt,name=trim_changes,json=trimChanges,proto3,oneof"`
 }
 
+type Command_CheckId struct {
+	// Changes nothing; see LogCheck. Needs format version 4.
+	CheckId uint64 `protobuf:"fixed64,650,opt,name=check_id,json=checkId,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -474,6 +489,8 @@ func (*Command_FeedCatalog) isCommand_Body() {}
 func (*Command_SyncFeeds) isCommand_Body() {}
 
 func (*Command_TrimChanges) isCommand_Body() {}
+
+func (*Command_CheckId) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2295,7 +2312,7 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\n" +
-	"feed.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xda\t\n" +
+	"feed.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xf8\t\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2324,7 +2341,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogH\x00R\vfeedCatalog\x126\n" +
 	"\n" +
 	"sync_feeds\x18\xff\x03 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12$\n" +
-	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChangesB\x06\n" +
+	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChanges\x12\x1c\n" +
+	"\bcheck_id\x18\x8a\x05 \x01(\x06H\x00R\acheckIdB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2629,6 +2647,7 @@ func file_logpb_log_proto_init() {
 		(*Command_FeedCatalog)(nil),
 		(*Command_SyncFeeds)(nil),
 		(*Command_TrimChanges)(nil),
+		(*Command_CheckId)(nil),
 	}
 	file_logpb_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_logpb_log_proto_msgTypes[21].OneofWrappers = []any{}

@@ -100,7 +100,7 @@ func Describe(request *api.Request) *Type {
 		return &readChangesType
 	case *api.Request_Locate:
 		return &locateType
-	case *api.Request_TransferLeader, *api.Request_MoveReplica:
+	case *api.Request_TransferLeader, *api.Request_MoveReplica, *api.Request_LogCheck:
 		return &placementType
 	case *api.Request_Split:
 		return &splitType
@@ -111,7 +111,7 @@ func Describe(request *api.Request) *Type {
 		return &routeLookupType
 	case *api.Request_GetNodeStatus:
 		return &nodeStatusType
-	case *api.Request_Drain, *api.Request_FindSplitKey:
+	case *api.Request_Drain, *api.Request_FindSplitKey, *api.Request_GetDigest:
 		return &listingNodeCommandType
 	case *api.Request_Announce, *api.Request_Leave, *api.Request_AcceptLoss, *api.Request_Bootstrap:
 		return &nodeCommandType
