@@ -13,13 +13,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup"
 )
 
-const (
-	defaultBackupParallelism = 16
-	// maxBackupParallelism bounds the open files, and the memory at a few GB.
-	maxBackupParallelism = 1000
-	progressInterval     = time.Second
-)
-
 type backupAction func(context.Context, backup.Options) (*backup.Manifest, error)
 
 func init() {
@@ -42,9 +35,6 @@ func newBackupCommand(name, pastTense string, action backupAction, summary, deta
 		Long:  summary + ".\n" + details,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if options.Parallelism < 1 || options.Parallelism > maxBackupParallelism {
-				return fmt.Errorf("--parallelism is %d, expected 1 to %d", options.Parallelism, maxBackupParallelism)
-			}
 			options.Directory = arguments[0]
 			startTime, stopReports := time.Now(), startProgressReports(command, options.Progress)
 			manifest, err := action(command.Context(), options)
@@ -63,49 +53,16 @@ func newBackupCommand(name, pastTense string, action backupAction, summary, deta
 			})
 		},
 	}
-	command.Flags().IntVar(&options.Parallelism, "parallelism", defaultBackupParallelism, "`count` of files or write batches in progress at once")
+	addParallelismFlag(command, &options.Parallelism)
 	return command
 }
 
-// startProgressReports prints progress to standard error until stop is called.
-func startProgressReports(command *cobra.Command, progress fmt.Stringer) (stop func()) {
-	stops := make(chan struct{})
-	go func() {
-		for {
-			select {
-			case <-stops:
-				return
-			case <-time.After(progressInterval):
-				command.PrintErrln(progress)
-			}
-		}
-	}()
-	return func() { stops <- struct{}{} }
-}
-
-// connectWithinTimeout bounds only the connection, since a backup can take hours.
-func connectWithinTimeout[Connection any](ctx context.Context, connect func(context.Context, client.Config) (Connection, error)) (connection Connection, err error) {
-	config, err := getClientConfig()
-	if err != nil {
-		return connection, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, defaultRequestTimeout)
-	defer cancel()
-	return connect(ctx, config)
-}
-
-func createBackup(ctx context.Context, options backup.Options) (*backup.Manifest, error) {
-	cluster, err := connectWithinTimeout(ctx, admin.Connect)
-	if err != nil {
-		return nil, err
-	}
-	defer cluster.Close()
-	database, err := connectWithinTimeout(ctx, client.Connect)
-	if err != nil {
-		return nil, err
-	}
-	defer database.Close()
-	return backup.Create(ctx, database, cluster, options)
+func createBackup(ctx context.Context, options backup.Options) (manifest *backup.Manifest, err error) {
+	err = runBulkAction(ctx, func(ctx context.Context, database *client.Client, cluster *admin.Admin) error {
+		manifest, err = backup.Create(ctx, database, cluster, options)
+		return err
+	})
+	return manifest, err
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/bulk"
+	"github.com/handoffdb/handoffdb/internal/admin/bulk/rowfile"
+	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
+)
+
+// exportJob is one run of "export".
+type exportJob struct {
+	format   rowfile.Format
+	bounds   rangeFlags
+	part     string
+	rowCount atomic.Int64
+}
+
+func init() {
+	job := &exportJob{}
+	command := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write the rows of one instant to a JSON lines or CSV file",
+		Long: `Write the rows of one instant to FILE, or to standard output for "-", in key order and without locks.
+FILE is replaced only once the export is complete. "import" reads it back byte for byte.`,
+		Example: `  handoffdb export --cluster D accounts.csv --start account/ --end account0`,
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, arguments []string) error { return job.exportFile(command, arguments[0]) },
+	}
+	addClientFlags(command)
+	command.Flags().Var(&job.format, "format", "syntax of the file (default: csv for *.csv, otherwise jsonl)")
+	command.Flags().StringVar(&job.part, "part", "", "export this `line` of \"export-plan create\"")
+	job.bounds.register(command)
+	command.MarkFlagsMutuallyExclusive("part", "start")
+	command.MarkFlagsMutuallyExclusive("part", "end")
+
+	plan := &cobra.Command{Use: "export-plan", Short: "Divide the export of one instant among processes"}
+	addClientFlags(plan)
+	plan.AddCommand(newExportPlanCreateCommand(), newExportPlanDeleteCommand())
+	rootCommand.AddCommand(command, plan)
+}
+
+func (j *exportJob) String() string { return fmt.Sprintf("exporting: %d rows", j.rowCount.Load()) }
+
+func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) {
+	var part bulk.Part
+	if command.Flags().Changed("part") {
+		part, err = bulk.ParsePart(j.part)
+	} else {
+		part.Start, part.End, err = j.bounds.parseBounds()
+	}
+	if err != nil {
+		return err
+	}
+	j.format = cmp.Or(j.format, rowfile.GetDefaultFormat(path))
+	startTime := time.Now()
+	err = runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, _ *admin.Admin) error {
+		defer startProgressReports(command, j)()
+		rows := database.Scan(ctx, part.Start, part.End)
+		if part.Snapshot != nil {
+			rows = part.Scan(ctx, database)
+		}
+		return writeOutput(path, func(file *os.File) error { return j.writeRows(file, rows) })
+	})
+	if err != nil || path == standardStreamPath {
+		return err
+	}
+	return printRowCount(command, "Exported", j.rowCount.Load(), startTime)
+}
+
+// writeOutput replaces a regular file atomically, and streams to anything else.
+func writeOutput(path string, writeContent func(*os.File) error) error {
+	if path == standardStreamPath {
+		return writeContent(os.Stdout)
+	}
+	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+		return atomicfile.WriteWith(path, 0o600, writeContent)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(writeContent(file), file.Close())
+}
+
+func (j *exportJob) writeRows(output io.Writer, rows iter.Seq2[client.Row, error]) error {
+	writer := rowfile.NewWriter(output, j.format)
+	for row, err := range rows {
+		if err == nil {
+			err = writer.WriteRow(row.Key, row.Value)
+		}
+		if err != nil {
+			return err
+		}
+		j.rowCount.Add(1)
+	}
+	return writer.Flush()
+}
+
+func newExportPlanCreateCommand() *cobra.Command {
+	var bounds rangeFlags
+	var maxCount int
+	var lifetime time.Duration
+	command := &cobra.Command{
+		Use:   "create",
+		Short: `Open a snapshot, and print one line for each "export --part"`,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			start, end, err := bounds.parseBounds()
+			if err != nil {
+				return err
+			} else if maxCount < 1 {
+				return fmt.Errorf("--parts is %d, expected at least 1", maxCount)
+			}
+			return runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, cluster *admin.Admin) error {
+				parts, err := bulk.PlanParts(ctx, database, cluster.GetRouter(), start, end, maxCount, lifetime)
+				if err != nil {
+					return err
+				}
+				var lines []string
+				for _, part := range parts {
+					lines = append(lines, part.String())
+				}
+				return printResult(command, map[string]any{"parts": lines}, func(output io.Writer) {
+					for _, line := range lines {
+						fmt.Fprintln(output, line)
+					}
+				})
+			})
+		},
+	}
+	bounds.register(command)
+	command.Flags().IntVar(&maxCount, "parts", 8, "`count` of parts, if the range has that many partitions")
+	command.Flags().DurationVar(&lifetime, "lifetime", time.Hour, "how long the cluster keeps the snapshot, at most 24h")
+	return command
+}
+
+func newExportPlanDeleteCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "delete PART",
+		Short: "Close the snapshot of a plan, given any of its parts",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			part, err := bulk.ParsePart(arguments[0])
+			if err != nil {
+				return err
+			}
+			return runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, _ *admin.Admin) error {
+				return database.CloseDetachedSnapshot(ctx, part.Snapshot)
+			})
+		},
+	}
+}
