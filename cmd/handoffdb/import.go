@@ -47,6 +47,7 @@ completely before its first row is written. After an interruption, run the comma
 	flags := command.Flags()
 	flags.Var(&job.file.Format, "format", "syntax of the file (default: csv for *.csv and *.tsv, otherwise jsonl)")
 	flags.BoolVar(&job.file.HasNoHeader, "no-header", false, "the CSV file has a key and a value on each line, and no header")
+	flags.BoolVar(&job.file.IgnoresOtherColumns, "ignore-other-columns", false, "skip the CSV columns other than key, value and encoding")
 	flags.BoolVar(&job.loader.Overwrites, "overwrite", false, "replace the value of an existing key, instead of failing")
 	flags.Var(&job.shard, "shard", "import only this share of the keys, so that N processes can load one file")
 	flags.Int64Var(&job.firstLine, "from-line", 1, "skip the rows before this `line`, to resume an import")

@@ -7,6 +7,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"unicode"
@@ -65,18 +66,25 @@ type csvDecoder struct {
 	// fieldIndexes holds the index of each column in a record, or -1. It is nil until the header is read.
 	fieldIndexes []int
 	lastLine     int64
+	// hasPaddedHeader is set if a space follows a delimiter of the header.
+	hasPaddedHeader     bool
+	ignoresOtherColumns bool
+	headerFieldCount    int
 }
 
 // newCSVDecoder takes the first delimiter of the file as that of all records. Without a header, a comma has precedence.
-func newCSVDecoder(text *bufio.Reader, hasNoHeader bool) decodeFunc {
+func newCSVDecoder(text *bufio.Reader, options ReadOptions) decodeFunc {
 	prefix, _ := text.Peek(bufferBytes) // The next read repeats an error.
-	d := &csvDecoder{records: csv.NewReader(transform.NewReader(text, &quoteTracker{}))}
+	if bytes.ContainsRune(prefix, '\r') && !bytes.ContainsRune(prefix, '\n') {
+		return func() (Row, error) { return Row{Line: 1}, errors.New("lines end with CR, expected LF or CRLF") }
+	}
+	d := &csvDecoder{records: csv.NewReader(transform.NewReader(text, &quoteTracker{})), ignoresOtherColumns: options.IgnoresOtherColumns}
 	d.records.FieldsPerRecord, d.records.ReuseRecord = -1, true
-	if hasNoHeader {
+	if options.HasNoHeader {
 		d.fieldIndexes = []int{keyColumn: 0, valueColumn: 1, encodingColumn: -1}
 		prefix, _, _ = bytes.Cut(prefix, []byte("\n"))
 	}
-	if index := bytes.IndexAny(prefix, delimiters); index >= 0 && (!hasNoHeader || !bytes.ContainsRune(prefix, ',')) {
+	if index := bytes.IndexAny(prefix, delimiters); index >= 0 && (!options.HasNoHeader || !bytes.ContainsRune(prefix, ',')) {
 		d.records.Comma = rune(prefix[index])
 	}
 	return d.decodeRow
@@ -87,6 +95,8 @@ func (d *csvDecoder) decodeRow() (Row, error) {
 		fields, err := d.records.Read()
 		if malformed, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
 			return Row{Line: int64(malformed.StartLine)}, malformed.Err
+		} else if errors.Is(err, io.EOF) && d.fieldIndexes == nil {
+			return Row{Line: 1}, errors.New("file is empty, expected a header")
 		} else if err != nil {
 			return Row{Line: d.lastLine + 1}, err
 		}
@@ -117,18 +127,19 @@ func (d *csvDecoder) isIgnored(fields []string) bool {
 }
 
 func (d *csvDecoder) parseHeader(fields []string) error {
-	d.fieldIndexes = []int{-1, -1, -1}
+	d.fieldIndexes, d.headerFieldCount = []int{-1, -1, -1}, len(fields)
 	isValid := true
 	for index, field := range fields {
 		name := strings.ToLower(strings.TrimSpace(field))
+		d.hasPaddedHeader = d.hasPaddedHeader || index > 0 && strings.HasPrefix(field, " ")
 		if column := slices.Index(columnNames, name); column >= 0 && d.fieldIndexes[column] < 0 {
 			d.fieldIndexes[column] = index
-		} else if name != "" {
+		} else if column >= 0 || name != "" && !d.ignoresOtherColumns {
 			isValid = false
 		}
 	}
 	if !isValid || d.fieldIndexes[keyColumn] < 0 || d.fieldIndexes[valueColumn] < 0 {
-		return fmt.Errorf("header is %.100q, expected the columns key, value and optionally encoding, ended by LF or CRLF; without a header pass --no-header",
+		return fmt.Errorf("header is %.100q, expected the columns key, value and optionally encoding; see --no-header and --ignore-other-columns",
 			strings.Join(fields, string(d.records.Comma)))
 	}
 	return nil
@@ -139,7 +150,10 @@ func (d *csvDecoder) parseRecord(fields []string) (row Row, err error) {
 		return row, fmt.Errorf("row has %d fields separated by %q, expected %d", len(fields), d.records.Comma, expectedCount)
 	}
 	for index, field := range fields {
-		if field != "" && !slices.Contains(d.fieldIndexes, index) {
+		if d.hasPaddedHeader && index > 0 && strings.HasPrefix(field, " ") {
+			return row, fmt.Errorf("field %d is %.60q, and its space may be padding as in the header; remove the padding, or only that of the header to keep the space", index+1, field)
+		}
+		if field != "" && !slices.Contains(d.fieldIndexes, index) && (!d.ignoresOtherColumns || index >= d.headerFieldCount) {
 			return row, fmt.Errorf("field %d is %.60q, but has no column; quote a value that contains %q", index+1, field, d.records.Comma)
 		}
 	}

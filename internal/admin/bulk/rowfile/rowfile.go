@@ -72,6 +72,8 @@ type ReadOptions struct {
 	Format Format
 	// HasNoHeader makes each record of a CSV file a key and a value.
 	HasNoHeader bool
+	// IgnoresOtherColumns accepts a CSV header with further columns.
+	IgnoresOtherColumns bool
 }
 
 // decodeFunc returns the next row, which has its Line after an error too, or io.EOF.
@@ -82,7 +84,7 @@ func ReadRows(input io.Reader, options ReadOptions, visit func(Row) error) error
 	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), bufferBytes)
 	decode := newJSONDecoder(text)
 	if options.Format == FormatCSV {
-		decode = newCSVDecoder(text, options.HasNoHeader)
+		decode = newCSVDecoder(text, options)
 	}
 	for {
 		row, err := decode()
