@@ -475,6 +475,7 @@ type Request struct {
 	//	*Request_AcceptLoss
 	//	*Request_LockRecovery
 	//	*Request_Bootstrap
+	//	*Request_BackupTask
 	//	*Request_RenewLease
 	//	*Request_GetDigest
 	Body          isRequest_Body `protobuf_oneof:"body"`
@@ -906,6 +907,15 @@ func (x *Request) GetBootstrap() *Bootstrap {
 	return nil
 }
 
+func (x *Request) GetBackupTask() *BackupTask {
+	if x != nil {
+		if x, ok := x.Body.(*Request_BackupTask); ok {
+			return x.BackupTask
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetRenewLease() *RenewLease {
 	if x != nil {
 		if x, ok := x.Body.(*Request_RenewLease); ok {
@@ -1075,6 +1085,10 @@ type Request_Bootstrap struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,48,opt,name=bootstrap,proto3,oneof"`
 }
 
+type Request_BackupTask struct {
+	BackupTask *BackupTask `protobuf:"bytes,660,opt,name=backup_task,json=backupTask,proto3,oneof"`
+}
+
 type Request_RenewLease struct {
 	RenewLease *RenewLease `protobuf:"bytes,600,opt,name=renew_lease,json=renewLease,proto3,oneof"`
 }
@@ -1155,6 +1169,8 @@ func (*Request_LockRecovery) isRequest_Body() {}
 
 func (*Request_Bootstrap) isRequest_Body() {}
 
+func (*Request_BackupTask) isRequest_Body() {}
+
 func (*Request_RenewLease) isRequest_Body() {}
 
 func (*Request_GetDigest) isRequest_Body() {}
@@ -1197,10 +1213,11 @@ type Response struct {
 	// With loop_count: fresh calls have long left no capacity for stale ones.
 	HasLastingOverload bool `protobuf:"varint,75,opt,name=has_lasting_overload,json=hasLastingOverload,proto3" json:"has_lasting_overload,omitempty"`
 	// In response to AcquirePermits.
-	GrantedPermitCount uint32       `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
-	CutReply           *CutReply    `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
-	FeedCatalog        *FeedCatalog `protobuf:"bytes,510,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
-	ChangePages        *ChangePages `protobuf:"bytes,511,opt,name=change_pages,json=changePages,proto3" json:"change_pages,omitempty"`
+	GrantedPermitCount uint32           `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
+	CutReply           *CutReply        `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
+	FeedCatalog        *FeedCatalog     `protobuf:"bytes,510,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
+	ChangePages        *ChangePages     `protobuf:"bytes,511,opt,name=change_pages,json=changePages,proto3" json:"change_pages,omitempty"`
+	BackupTaskState    *BackupTaskState `protobuf:"bytes,660,opt,name=backup_task_state,json=backupTaskState,proto3" json:"backup_task_state,omitempty"`
 	// RestoreBoundary.source_tags, in response to a Read without keys, range or snapshot.
 	SourceTags []uint64 `protobuf:"fixed64,121,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
 	// In response to ResolveAbsent: the partitions without a route that prepared transactions await.
@@ -1419,6 +1436,13 @@ func (x *Response) GetFeedCatalog() *FeedCatalog {
 func (x *Response) GetChangePages() *ChangePages {
 	if x != nil {
 		return x.ChangePages
+	}
+	return nil
+}
+
+func (x *Response) GetBackupTaskState() *BackupTaskState {
+	if x != nil {
+		return x.BackupTaskState
 	}
 	return nil
 }
@@ -3872,8 +3896,8 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xb3\x13\n" +
+	"\fclient.proto\x12\thandoffdb\x1a\rarchive.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xee\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3927,11 +3951,13 @@ const file_client_proto_rawDesc = "" +
 	"acceptLoss\x12>\n" +
 	"\rlock_recovery\x186 \x01(\v2\x17.handoffdb.LockRecoveryH\x00R\flockRecovery\x124\n" +
 	"\tbootstrap\x180 \x01(\v2\x14.handoffdb.BootstrapH\x00R\tbootstrap\x129\n" +
+	"\vbackup_task\x18\x94\x05 \x01(\v2\x15.handoffdb.BackupTaskH\x00R\n" +
+	"backupTask\x129\n" +
 	"\vrenew_lease\x18\xd8\x04 \x01(\v2\x15.handoffdb.RenewLeaseH\x00R\n" +
 	"renewLease\x126\n" +
 	"\n" +
 	"get_digest\x18\x8b\x05 \x01(\v2\x14.handoffdb.GetDigestH\x00R\tgetDigestB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xce\v\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\x97\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -3961,7 +3987,8 @@ const file_client_proto_rawDesc = "" +
 	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\x120\n" +
 	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12:\n" +
 	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogR\vfeedCatalog\x12:\n" +
-	"\fchange_pages\x18\xff\x03 \x01(\v2\x16.handoffdb.ChangePagesR\vchangePages\x12\x1f\n" +
+	"\fchange_pages\x18\xff\x03 \x01(\v2\x16.handoffdb.ChangePagesR\vchangePages\x12G\n" +
+	"\x11backup_task_state\x18\x94\x05 \x01(\v2\x1a.handoffdb.BackupTaskStateR\x0fbackupTaskState\x12\x1f\n" +
 	"\vsource_tags\x18y \x03(\x06R\n" +
 	"sourceTags\x123\n" +
 	"\x15unknown_partition_ids\x18\xab\x01 \x03(\x04R\x13unknownPartitionIds\x12:\n" +
@@ -4277,21 +4304,23 @@ var file_client_proto_goTypes = []any{
 	(*AcceptLoss)(nil),             // 53: handoffdb.AcceptLoss
 	(*LockRecovery)(nil),           // 54: handoffdb.LockRecovery
 	(*Bootstrap)(nil),              // 55: handoffdb.Bootstrap
-	(*RenewLease)(nil),             // 56: handoffdb.RenewLease
-	(*GetDigest)(nil),              // 57: handoffdb.GetDigest
-	(*Route)(nil),                  // 58: handoffdb.Route
-	(*Routes)(nil),                 // 59: handoffdb.Routes
-	(*NodeStatus)(nil),             // 60: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 61: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 62: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 63: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 64: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 65: handoffdb.CutReply
-	(*FeedCatalog)(nil),            // 66: handoffdb.FeedCatalog
-	(*ChangePages)(nil),            // 67: handoffdb.ChangePages
-	(*ReplicaDigest)(nil),          // 68: handoffdb.ReplicaDigest
-	(*ClusterUpgrade)(nil),         // 69: handoffdb.ClusterUpgrade
-	(*ClusterPolicy)(nil),          // 70: handoffdb.ClusterPolicy
+	(*BackupTask)(nil),             // 56: handoffdb.BackupTask
+	(*RenewLease)(nil),             // 57: handoffdb.RenewLease
+	(*GetDigest)(nil),              // 58: handoffdb.GetDigest
+	(*Route)(nil),                  // 59: handoffdb.Route
+	(*Routes)(nil),                 // 60: handoffdb.Routes
+	(*NodeStatus)(nil),             // 61: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 62: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 63: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 64: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 65: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 66: handoffdb.CutReply
+	(*FeedCatalog)(nil),            // 67: handoffdb.FeedCatalog
+	(*ChangePages)(nil),            // 68: handoffdb.ChangePages
+	(*BackupTaskState)(nil),        // 69: handoffdb.BackupTaskState
+	(*ReplicaDigest)(nil),          // 70: handoffdb.ReplicaDigest
+	(*ClusterUpgrade)(nil),         // 71: handoffdb.ClusterUpgrade
+	(*ClusterPolicy)(nil),          // 72: handoffdb.ClusterPolicy
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -4332,49 +4361,51 @@ var file_client_proto_depIdxs = []int32{
 	53, // 35: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
 	54, // 36: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
 	55, // 37: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	56, // 38: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
-	57, // 39: handoffdb.Request.get_digest:type_name -> handoffdb.GetDigest
-	11, // 40: handoffdb.Response.error:type_name -> handoffdb.Error
-	19, // 41: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	25, // 42: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	58, // 43: handoffdb.Response.route:type_name -> handoffdb.Route
-	10, // 44: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	59, // 45: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	60, // 46: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	61, // 47: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	62, // 48: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	63, // 49: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	64, // 50: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	65, // 51: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	66, // 52: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
-	67, // 53: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
-	8,  // 54: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
-	68, // 55: handoffdb.Response.digest:type_name -> handoffdb.ReplicaDigest
-	1,  // 56: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	58, // 57: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 58: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 59: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	17, // 60: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	18, // 61: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	12, // 62: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	13, // 63: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	15, // 64: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	16, // 65: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	12, // 66: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	14, // 67: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	13, // 68: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	25, // 69: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 70: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 71: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	16, // 72: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	16, // 73: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
-	69, // 74: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	70, // 75: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	56, // 38: handoffdb.Request.backup_task:type_name -> handoffdb.BackupTask
+	57, // 39: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
+	58, // 40: handoffdb.Request.get_digest:type_name -> handoffdb.GetDigest
+	11, // 41: handoffdb.Response.error:type_name -> handoffdb.Error
+	19, // 42: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	25, // 43: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	59, // 44: handoffdb.Response.route:type_name -> handoffdb.Route
+	10, // 45: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	60, // 46: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	61, // 47: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	62, // 48: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	63, // 49: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	64, // 50: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	65, // 51: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	66, // 52: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	67, // 53: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
+	68, // 54: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
+	69, // 55: handoffdb.Response.backup_task_state:type_name -> handoffdb.BackupTaskState
+	8,  // 56: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
+	70, // 57: handoffdb.Response.digest:type_name -> handoffdb.ReplicaDigest
+	1,  // 58: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	59, // 59: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 60: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 61: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	17, // 62: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	18, // 63: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	12, // 64: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	13, // 65: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	15, // 66: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	16, // 67: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	12, // 68: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	14, // 69: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	13, // 70: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	25, // 71: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 72: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 73: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	16, // 74: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	16, // 75: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	71, // 76: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	72, // 77: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -4382,6 +4413,7 @@ func file_client_proto_init() {
 	if File_client_proto != nil {
 		return
 	}
+	file_archive_proto_init()
 	file_cluster_proto_init()
 	file_cut_proto_init()
 	file_diagnostics_proto_init()
@@ -4427,6 +4459,7 @@ func file_client_proto_init() {
 		(*Request_AcceptLoss)(nil),
 		(*Request_LockRecovery)(nil),
 		(*Request_Bootstrap)(nil),
+		(*Request_BackupTask)(nil),
 		(*Request_RenewLease)(nil),
 		(*Request_GetDigest)(nil),
 	}

@@ -41,6 +41,7 @@ var (
 	nodeStatusType         = Type{Handler: HandlerNode, Access: AccessInspect, classify: classifyAsUrgent, IsListing: true}
 	listingNodeCommandType = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, IsListing: true}
 	nodeCommandType        = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent}
+	backupTaskType         = Type{Handler: HandlerProcess, Access: AccessAdminister, classify: classifyAsUrgent}
 	recoveryType           = Type{Handler: HandlerRecovery, Access: AccessAdminister, classify: classifyAsUrgent}
 
 	undeclaredType = Type{Access: AccessAdminister, classify: classifyAsUrgent, validate: refuseUndeclared}
@@ -115,6 +116,8 @@ func Describe(request *api.Request) *Type {
 		return &listingNodeCommandType
 	case *api.Request_Announce, *api.Request_Leave, *api.Request_AcceptLoss, *api.Request_Bootstrap:
 		return &nodeCommandType
+	case *api.Request_BackupTask:
+		return &backupTaskType
 	case *api.Request_LockRecovery, *api.Request_ResumePartition, *api.Request_AbandonVoters, *api.Request_ListIncomplete:
 		return &recoveryType
 	}

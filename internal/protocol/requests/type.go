@@ -26,6 +26,8 @@ const (
 	// HandlerNode and HandlerRecovery execute the requests without a partition ID.
 	HandlerNode
 	HandlerRecovery
+	// HandlerProcess is the server around the node, for work that blocks. A simulated node has none.
+	HandlerProcess
 	// HandlerAdmission is the window of the partition's event loop, whichever node leads the partition.
 	HandlerAdmission
 	// HandlerLeader is the replica that leads the partition.
