@@ -2252,6 +2252,8 @@ func (x *NodeStatus) GetDiskCapacityBytes() uint64 {
 // A node resumes partitions only for the run of "partition recover" that holds its lock.
 type RecoveryLock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the node accepts a ResumePartition while it executes those of other partitions.
+	ResumesInParallel bool `protobuf:"varint,640,opt,name=resumes_in_parallel,json=resumesInParallel,proto3" json:"resumes_in_parallel,omitempty"`
 	// Changes with the process, the owner of the lock, and each unsafe recovery.
 	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
 	// An unsafe recovery is in progress, whose replicas may be absent from the status.
@@ -2288,6 +2290,13 @@ func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RecoveryLock.ProtoReflect.Descriptor instead.
 func (*RecoveryLock) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RecoveryLock) GetResumesInParallel() bool {
+	if x != nil {
+		return x.ResumesInParallel
+	}
+	return false
 }
 
 func (x *RecoveryLock) GetVersion() uint64 {
@@ -3063,8 +3072,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x13disk_capacity_bytes\x18\x8b\x05 \x01(\x04R\x11diskCapacityBytes\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +
-	"\fRecoveryLock\x12\x18\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"z\n" +
+	"\fRecoveryLock\x12/\n" +
+	"\x13resumes_in_parallel\x18\x80\x05 \x01(\bR\x11resumesInParallel\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1f\n" +
 	"\vis_resuming\x18\x02 \x01(\bR\n" +
 	"isResuming\"?\n" +

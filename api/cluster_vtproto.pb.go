@@ -1969,6 +1969,18 @@ func (m *RecoveryLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumesInParallel {
+		i--
+		if m.ResumesInParallel {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsResuming {
 		i--
 		if m.IsResuming {
@@ -3289,6 +3301,9 @@ func (m *RecoveryLock) SizeVT() (n int) {
 	}
 	if m.IsResuming {
 		n += 2
+	}
+	if m.ResumesInParallel {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8653,6 +8668,26 @@ func (m *RecoveryLock) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsResuming = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumesInParallel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumesInParallel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15282,6 +15317,26 @@ func (m *RecoveryLock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsResuming = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumesInParallel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumesInParallel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,14 +20,15 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	var lostNodes []string
-	var isConfirmed, acceptsLoss bool
+	var isConfirmed, acceptsLoss, repeatsReport bool
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Resume the partitions that have permanently lost their majority",
 		Long: "Report the partitions that cannot serve because disks or nodes are lost, and the transactions\n" +
 			"that may be incomplete. With --confirm or --accept-loss, resume them from the best surviving\n" +
 			"replica. The lost disks and nodes must never be started again.\n\n" +
-			"The report reads all retained outcomes, so only an explicit --timeout limits it.",
+			"The partitions resume first. The report then reads all retained outcomes, so only an explicit\n" +
+			"--timeout limits it.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var lostNodeIDs []uint64
@@ -40,25 +42,39 @@ func newRecoverCommand() *cobra.Command {
 			return runWithAdmin(command, func(ctx context.Context, cluster *admin.Admin) error {
 				ctx = getCopyContext(ctx, command)
 				runner := unsaferecovery.NewRunner(cluster)
-				plan, err := runner.PlanRecovery(ctx, lostNodeIDs)
-				if err == nil {
-					err = runner.ListIncompleteTransactions(ctx, plan)
+				stopReports := sync.OnceFunc(startProgressReports(command, &runner.Progress))
+				defer stopReports()
+				if repeatsReport {
+					plan, err := runner.RepeatReport(ctx)
+					if stopReports(); err != nil {
+						return err
+					}
+					report := newRecoveryReport(plan, false)
+					return printResult(command, report, report.printEarlierLosses)
 				}
+				plan, err := runner.PlanRecovery(ctx, lostNodeIDs)
 				if err != nil {
 					return err
 				}
-				if isConfirmed && plan.HasLoss() && !acceptsLoss {
-					err = errors.New("nothing was changed: acknowledged commits may be lost, which needs --accept-loss")
-				} else if isConfirmed || acceptsLoss {
+				shouldResume, readRecords := acceptsLoss || isConfirmed && !plan.HasLoss(), runner.ListIncompleteTransactions
+				if shouldResume {
+					readRecords = runner.PrepareReport
+				}
+				switch err = readRecords(ctx, plan); {
+				case err != nil:
+					return err
+				case shouldResume:
 					err = runner.RecoverPartitions(ctx, plan)
-				} else {
+				case isConfirmed:
+					err = errors.New("nothing was changed: acknowledged commits may be lost, which needs --accept-loss")
+				default:
 					err = plan.CheckComplete()
 				}
-				if err != nil && len(plan.Partitions) == 0 {
+				if stopReports(); err != nil && len(plan.Partitions) == 0 {
 					return err
 				}
-				// A resumed partition is in no later report, so this one follows a failure too.
-				report := newRecoveryReport(plan, (isConfirmed || acceptsLoss) && err == nil)
+				// A resumed partition is in no later plan, so the report follows a failure too.
+				report := newRecoveryReport(plan, shouldResume && err == nil)
 				return errors.Join(printResult(command, report, report.print), err)
 			})
 		},
@@ -66,6 +82,10 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&lostNodes, "lost-nodes", nil, "comma-separated `IDs` of nodes that will never return")
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "resume the partitions, unless the replicas show that acknowledged commits may be lost")
 	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "resume the partitions, although acknowledged commits may be lost")
+	command.Flags().BoolVar(&repeatsReport, "report", false, "change nothing, and list the incomplete transactions of the losses that were accepted earlier")
+	for _, name := range []string{"lost-nodes", "confirm", "accept-loss"} {
+		command.MarkFlagsMutuallyExclusive("report", name)
+	}
 	return command
 }
 
@@ -125,6 +145,13 @@ func newRecoveryReport(plan *unsaferecovery.Plan, isRecovered bool) recoveryRepo
 			id, id == api.MetadataPartitionID, newRangeFields(p.Partition), p.HasLoss(), p.LostVoters, p.GetLossStartTime(), p.UnconfirmedVoters, p.SourceID, p.IsEmpty,
 		})
 	}
+	for _, partition := range plan.ListEarlierLosses() {
+		entry := recoveredPartition{ID: partition.Id, rangeFields: newRangeFields(partition), HasLoss: true}
+		if clock := partition.LossPeriod.SurvivingClock; clock != 0 {
+			entry.CommittedAfter = time.Unix(0, clock).UTC()
+		}
+		report.Partitions = append(report.Partitions, entry)
+	}
 	for _, transaction := range slices.Concat(plan.ListTransactions(), plan.ListUnconfirmedCommits()) {
 		report.Transactions = append(report.Transactions, incompleteTransaction{transaction.ID.String(), transaction.Participants, transaction.States})
 	}
@@ -155,6 +182,32 @@ func (r recoveryReport) print(output io.Writer) {
 		fmt.Fprintln(output, "\nOnly the lost nodes could have confirmed that the disks of restarted nodes are current. If one of those was\n"+
 			"restored from a copy or a volume snapshot, the commits since then may be lost, and \"txn status\" can call them aborted.")
 	}
+	r.printTransactions(output)
+	switch {
+	case r.IsRecovered:
+		fmt.Fprintln(output, "\nThese partitions serve again. Never start the lost disks or nodes.")
+	case r.mayHaveResumed:
+		fmt.Fprintln(output, "\nSome of these partitions may already serve again. Never start the lost disks or nodes. Keep this output, repeat the command with the same flags, and then run it with --report.")
+	case r.plan.HasLoss():
+		fmt.Fprintln(output, "\nPut the lost disks back if you can, unless an earlier run has resumed a partition without them. Otherwise repeat the command with --accept-loss.")
+	default:
+		fmt.Fprintln(output, "\nTo resume these partitions, repeat the command with --confirm.")
+	}
+}
+
+func (r recoveryReport) printEarlierLosses(output io.Writer) {
+	if len(r.Partitions) == 0 {
+		fmt.Fprintln(output, "No partition has a record of an accepted loss.")
+		return
+	}
+	fmt.Fprintln(output, "PARTITION\tSTART\tEND\tCOMMITS MAY BE LOST AFTER")
+	for index, partition := range r.plan.ListEarlierLosses() {
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\n", partition.Id, quoteIfNeeded(partition.Start), quoteIfNeeded(partition.End), formatTimeBound(r.Partitions[index].CommittedAfter))
+	}
+	r.printTransactions(output)
+}
+
+func (r recoveryReport) printTransactions(output io.Writer) {
 	if len(r.Transactions) > 0 {
 		fmt.Fprintln(output, "\nPOSSIBLY INCOMPLETE TRANSACTION\tPARTITIONS\tSURVIVING RECORDS")
 	}
@@ -171,16 +224,6 @@ func (r recoveryReport) print(output io.Writer) {
 	for _, span := range r.UnlistedSpans {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n",
 			quoteIfNeeded(span.partition.Start), quoteIfNeeded(span.partition.End), formatTimeBound(span.CommittedAfter), formatTimeBound(span.StartedBefore), span.Reason)
-	}
-	switch {
-	case r.IsRecovered:
-		fmt.Fprintln(output, "\nThese partitions serve again. Never start the lost disks or nodes.")
-	case r.mayHaveResumed:
-		fmt.Fprintln(output, "\nSome of these partitions may already serve again. Never start the lost disks or nodes. Keep this output, and repeat the command with the same flags.")
-	case r.plan.HasLoss():
-		fmt.Fprintln(output, "\nPut the lost disks back if you can, unless an earlier run has resumed a partition without them. Otherwise repeat the command with --accept-loss.")
-	default:
-		fmt.Fprintln(output, "\nTo resume these partitions, repeat the command with --confirm.")
 	}
 }
 

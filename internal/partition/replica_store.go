@@ -42,15 +42,16 @@ type ReplicaStore struct {
 	leaderCount atomic.Int64
 	isStopping  atomic.Bool
 	// checkpointPosition is the log position of the last checkpoint.
-	checkpointPosition  atomic.Uint64
-	isCheckpointing     atomic.Bool
-	snapshotSlots       *raftsnapshot.Slots
-	logStore            *logstore.Store
-	claims              *claims.Table
-	intactRanges        *rejoin.IntactRanges
-	recoveryLock        recoveryLock
-	unsafeRecoveryCheck atomic.Pointer[unsafeRecoveryCheck]
-	laggingVoters       membership.LaggingRegistry
+	checkpointPosition atomic.Uint64
+	isCheckpointing    atomic.Bool
+	snapshotSlots      *raftsnapshot.Slots
+	logStore           *logstore.Store
+	claims             *claims.Table
+	intactRanges       *rejoin.IntactRanges
+	recoveryLock       recoveryLock
+	// lossClocks is the last ListIncomplete with a clocks_id and clocks.
+	lossClocks    atomic.Pointer[api.ListIncomplete]
+	laggingVoters membership.LaggingRegistry
 }
 
 // NewReplicaStore loads the replicas from the engine and the log.

@@ -57,6 +57,15 @@ func (w *worker) abandonVoters(nodeIDs []uint64) {
 }
 
 func (w *worker) listIncomplete(request *api.ListIncomplete) *api.Response {
+	switch kept := w.replicaStore.lossClocks.Load(); {
+	case request.ClocksId == 0:
+	case len(request.Clocks) > 0:
+		w.replicaStore.lossClocks.Store(request)
+	case request.ClocksId == kept.GetClocksId():
+		request.Clocks = kept.Clocks
+	default:
+		return &api.Response{Incomplete: &api.IncompleteTransactions{}}
+	}
 	r := w.replicasByID[request.PartitionId]
 	if r == nil || r.state == nil || r.incoming.IsInstalling() {
 		return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "node %d has no data of partition %d", w.nodeID, request.PartitionId)
@@ -75,7 +84,7 @@ func (w *worker) listIncomplete(request *api.ListIncomplete) *api.Response {
 		}
 	}
 	page := r.state.ListIncomplete(request, hasLoss, unapplied)
-	if len(request.Cursor) == 0 && hasLoss(r.id) && (r.leader == nil || !r.canReachQuorum()) {
+	if page.ClocksId = request.ClocksId; len(request.Cursor) == 0 && hasLoss(r.id) && (r.leader == nil || !r.canReachQuorum()) {
 		page.Transactions = append(page.Transactions, r.listUnconfirmedCommits()...)
 	}
 	return &api.Response{Incomplete: page}
@@ -101,19 +110,19 @@ func (w *worker) handleResumePartition(request *api.ResumePartition, respond fun
 		return
 	}
 	lock := &w.replicaStore.recoveryLock
-	if err := lock.beginUnsafeRecovery(request.RunId); err != nil {
+	if err := lock.beginUnsafeRecovery(request); err != nil {
 		refuse(err)
 		return
 	}
 	w.startUnsafeRecoveryCheck(request, func(err error) {
 		if err == nil {
 			err = w.resumePartition(request, func() {
-				lock.endUnsafeRecovery()
+				lock.endUnsafeRecovery(request)
 				respond(&api.Response{})
 			})
 		}
 		if err != nil {
-			lock.endUnsafeRecovery()
+			lock.endUnsafeRecovery(request)
 			refuse(err)
 		}
 	})

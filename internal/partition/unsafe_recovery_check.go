@@ -19,8 +19,7 @@ import (
 // unsafeRecoveryCheckTimeout bounds the wait for the answers, and so their age.
 const unsafeRecoveryCheckTimeout = 3 * time.Second
 
-// unsafeRecoveryCheck is a request that awaits those answers. A node has at most one. Other
-// workers than that of its partition read only its nonce.
+// unsafeRecoveryCheck is a request that awaits those answers, on the worker of its source.
 type unsafeRecoveryCheck struct {
 	request  *api.ResumePartition
 	nonce    uint64
@@ -53,7 +52,7 @@ func (w *worker) startUnsafeRecoveryCheck(request *api.ResumePartition, done fun
 			}
 		}
 	}
-	w.replicaStore.unsafeRecoveryCheck.Store(check)
+	w.unsafeRecoveryChecks[check.nonce] = check
 	w.sendUnsafeRecoveryQueries(check)
 }
 
@@ -71,11 +70,11 @@ func (w *worker) listAffectedNodes(partition *api.Descriptor) []uint64 {
 }
 
 func (w *worker) sendUnsafeRecoveryQueries(check *unsafeRecoveryCheck) {
-	if w.replicaStore.unsafeRecoveryCheck.Load() != check {
+	if w.unsafeRecoveryChecks[check.nonce] == nil {
 		return
 	}
 	if w.loop.Now() >= check.deadline {
-		w.endUnsafeRecoveryCheck(fmt.Errorf("node %d has not answered node %d within %v", check.pending[0].nodeID, w.nodeID, unsafeRecoveryCheckTimeout))
+		w.endUnsafeRecoveryCheck(check, fmt.Errorf("node %d has not answered node %d within %v", check.pending[0].nodeID, w.nodeID, unsafeRecoveryCheckTimeout))
 		return
 	}
 	for _, queried := range check.pending {
@@ -85,8 +84,9 @@ func (w *worker) sendUnsafeRecoveryQueries(check *unsafeRecoveryCheck) {
 	w.loop.After(tickInterval, func() { w.sendUnsafeRecoveryQueries(check) })
 }
 
-func (w *worker) endUnsafeRecoveryCheck(err error) {
-	w.replicaStore.unsafeRecoveryCheck.Swap(nil).done(err)
+func (w *worker) endUnsafeRecoveryCheck(check *unsafeRecoveryCheck, err error) {
+	delete(w.unsafeRecoveryChecks, check.nonce)
+	check.done(err)
 }
 
 func (w *worker) handleUnsafeRecoveryQuery(fromNodeID uint64, query *peerpb.UnsafeRecoveryQuery) {
@@ -122,25 +122,25 @@ func (s *ReplicaStore) isSuperseded(partition *api.Descriptor) bool {
 }
 
 func (w *worker) handleUnsafeRecoveryReply(fromNodeID uint64, reply *peerpb.UnsafeRecoveryReply) {
-	check := w.replicaStore.unsafeRecoveryCheck.Load()
-	if check == nil || reply.Nonce != check.nonce || w.loop.Now() >= check.deadline {
+	check := w.unsafeRecoveryChecks[reply.Nonce]
+	if check == nil || w.loop.Now() >= check.deadline {
 		return
 	}
 	switch {
 	case reply.Refusal != "":
-		w.endUnsafeRecoveryCheck(fmt.Errorf("node %d: %s", fromNodeID, reply.Refusal))
+		w.endUnsafeRecoveryCheck(check, fmt.Errorf("node %d: %s", fromNodeID, reply.Refusal))
 		return
 	case reply.PartitionId == check.request.Partition.Id && reply.Log != nil:
 		check.logs[fromNodeID] = reply.Log
 	case reply.Log.GetLast().GetIndex() > 0:
-		w.endUnsafeRecoveryCheck(fmt.Errorf("node %d has data of partition %d: repeat the command", fromNodeID, reply.PartitionId))
+		w.endUnsafeRecoveryCheck(check, fmt.Errorf("node %d has data of partition %d: repeat the command", fromNodeID, reply.PartitionId))
 		return
 	}
 	check.pending = slices.DeleteFunc(check.pending, func(queried queriedReplica) bool {
 		return queried.nodeID == fromNodeID && queried.partition.Id == reply.PartitionId
 	})
 	if len(check.pending) == 0 {
-		w.endUnsafeRecoveryCheck(w.checkPremise(check.request, check.logs))
+		w.endUnsafeRecoveryCheck(check, w.checkPremise(check.request, check.logs))
 	}
 }
 

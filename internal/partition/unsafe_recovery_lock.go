@@ -2,6 +2,7 @@ package partition
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -20,7 +21,8 @@ type recoveryLock struct {
 	mutex sync.Mutex
 	// version changes with the process, the owner and each unsafe recovery.
 	version, runID uint64
-	isResuming     bool
+	// resumingIDs holds the partitions whose unsafe recoveries are in progress, and their sources.
+	resumingIDs map[uint64]bool
 }
 
 // GetRecoveryLock must precede the CollectStatus whose result it accompanies.
@@ -28,7 +30,7 @@ func (s *ReplicaStore) GetRecoveryLock() *api.RecoveryLock {
 	l := &s.recoveryLock
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return &api.RecoveryLock{Version: l.version, IsResuming: l.isResuming}
+	return &api.RecoveryLock{Version: l.version, IsResuming: len(l.resumingIDs) > 0, ResumesInParallel: true}
 }
 
 func (l *recoveryLock) setOwner(request *api.LockRecovery) error {
@@ -37,7 +39,7 @@ func (l *recoveryLock) setOwner(request *api.LockRecovery) error {
 	if request.RunId == l.runID {
 		return nil
 	}
-	if request.Version != l.version || l.isResuming {
+	if request.Version != l.version || len(l.resumingIDs) > 0 {
 		return errLockChanged
 	}
 	l.runID = request.RunId
@@ -51,20 +53,37 @@ func (l *recoveryLock) isOwner(runID uint64) bool {
 	return runID == l.runID
 }
 
-// beginUnsafeRecovery keeps the lock with runID until endUnsafeRecovery.
-func (l *recoveryLock) beginUnsafeRecovery(runID uint64) error {
+func listResumedIDs(request *api.ResumePartition) []uint64 {
+	ids := []uint64{request.GetSourceID()}
+	for _, partition := range request.ListDescriptors() {
+		ids = append(ids, partition.GetId())
+	}
+	return ids
+}
+
+// beginUnsafeRecovery keeps the lock with the run of request, and excludes other requests for its
+// partitions, until endUnsafeRecovery.
+func (l *recoveryLock) beginUnsafeRecovery(request *api.ResumePartition) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if runID != l.runID || l.isResuming {
+	ids := listResumedIDs(request)
+	if request.RunId != l.runID || slices.ContainsFunc(ids, func(id uint64) bool { return l.resumingIDs[id] }) {
 		return errLockChanged
 	}
-	l.isResuming = true
+	if l.resumingIDs == nil {
+		l.resumingIDs = map[uint64]bool{}
+	}
+	for _, id := range ids {
+		l.resumingIDs[id] = true
+	}
 	return nil
 }
 
-func (l *recoveryLock) endUnsafeRecovery() {
+func (l *recoveryLock) endUnsafeRecovery(request *api.ResumePartition) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isResuming = false
+	for _, id := range listResumedIDs(request) {
+		delete(l.resumingIDs, id)
+	}
 	l.version++
 }

@@ -62,6 +62,8 @@ type worker struct {
 	replicas     indexset.Set[*replica]
 	rejoin       *rejoin.Service
 	removals     pendingRemovals
+	// unsafeRecoveryChecks is indexed by nonce.
+	unsafeRecoveryChecks map[uint64]*unsafeRecoveryCheck
 	// dirty holds the replicas that may have Raft output, and active those to tick.
 	dirty, active []*replica
 	hasTickTimer  bool
@@ -106,6 +108,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
 		sendWindows: replication.NewWindows(replicaStore.Settings.BulkBytes/2, replicaStore.Settings.PeerWindowBytes/replicaStore.LoopCount),
 	}
+	w.unsafeRecoveryChecks = make(map[uint64]*unsafeRecoveryCheck)
 	w.switches, w.drain = w.newSwitchScheduler(), handoff.NewDrainTracker()
 	w.snapshots = raftsnapshot.NewService(raftsnapshot.Config{
 		NodeID: w.nodeID, Loop: loop, Runtime: w.runtime, Engine: replicaStore.Engine, Metrics: w.metrics, Logger: replicaStore.Logger,

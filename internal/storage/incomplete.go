@@ -45,6 +45,9 @@ func (p *Partition) ListIncomplete(request *api.ListIncomplete, hasLoss func(par
 			}
 		}
 	}
+	if request.OmitsOutcomes {
+		return filter.page
+	}
 	p.store.Flush()
 	span := engine.Span{Start: p.makeKey(kindKeptOutcome, nil), End: p.makeKey(kindOutcome+1, nil)}
 	if len(request.Cursor) > 0 {
@@ -78,9 +81,12 @@ func (f *incompleteFilter) addCommitted(id []byte, outcome *api.Outcome) {
 	mayLackCommit := func(partitionID uint64) bool {
 		return partitionID != f.partitionID && f.hasLoss(partitionID) && outcome.Timestamp > f.request.Clocks[partitionID]
 	}
+	if f.request.MaxTimestamp != 0 && outcome.Timestamp > f.request.MaxTimestamp {
+		return
+	}
 	if clock := f.request.DescendantClock; clock != nil && outcome.Timestamp > *clock || slices.ContainsFunc(outcome.Participants, mayLackCommit) {
 		record := f.addRecord(id, outcome.Participants, api.CommittedState)
-		if outcome.Timestamp > f.lastSplit.GetClock() {
+		if record.Timestamp = outcome.Timestamp; outcome.Timestamp > f.lastSplit.GetClock() {
 			record.MinRangeGeneration = f.lastSplit.GetRangeGeneration()
 		}
 	}

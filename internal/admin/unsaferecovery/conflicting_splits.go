@@ -125,7 +125,8 @@ func (p *Plan) addReplacement(partition *api.Descriptor, group *startGroup) erro
 
 // findReplacement returns the entry that replaces partition, which may be nil, or nil.
 func (p *Plan) findReplacement(partition *api.Descriptor) *PartitionRecovery {
-	for _, recovery := range p.Partitions {
+	p.updateIndex()
+	for _, recovery := range p.replacements {
 		if recovery.Partition.Replaces(partition) {
 			return recovery
 		}

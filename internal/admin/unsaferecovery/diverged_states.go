@@ -22,6 +22,10 @@ type recordHolder struct {
 	keptRanges []*api.Descriptor
 	// inheritedFrom is the replica's logpb.PartitionState.InheritedFrom.
 	inheritedFrom int64
+	// clock is the replica's clock at the last read.
+	clock int64
+	// lostDescendants is the result of listLostDescendants.
+	lostDescendants []*api.Descriptor
 }
 
 // hasDivergedSource relies on a diverged replica reporting no clock.

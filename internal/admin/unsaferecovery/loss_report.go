@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -30,29 +29,72 @@ type IncompleteTransaction struct {
 	mayLackRows map[uint64]bool
 }
 
-// ListIncompleteTransactions prepares plan.ListTransactions. If the plan has a loss, it reads the
-// retained outcomes of every partition.
+// ListIncompleteTransactions completes plan.ListTransactions without a recovery. If the plan has a loss,
+// it reads the retained outcomes of every partition.
 func (r *Runner) ListIncompleteTransactions(ctx context.Context, plan *Plan) error {
-	for _, partition := range plan.survey.ListPartitions() {
-		var discarded []*recordHolder
-		for _, nodeID := range listRecordHolders(plan.survey, partition.Id) {
-			holder := plan.newRecordHolder(partition.Id, nodeID)
-			if holder.keptRanges == nil {
-				discarded = append(discarded, holder)
-				continue
-			}
-			plan.survivingHolders = append(plan.survivingHolders, holder)
-			if err := r.readIncompleteTransactions(ctx, plan, holder); err != nil {
-				return err
-			}
-		}
-		for _, holder := range discarded {
-			if err := r.readDiscardedCommits(ctx, plan, holder); err != nil {
-				return err
-			}
-		}
+	return r.readSurveyedReplicas(ctx, plan, false)
+}
+
+// PrepareReport reads only the records that RecoverPartitions changes or discards, and leaves
+// the other outcomes to that. Its duration does not depend on their number.
+func (r *Runner) PrepareReport(ctx context.Context, plan *Plan) error {
+	return r.readSurveyedReplicas(ctx, plan, true)
+}
+
+// partitionHolders are the replicas of one partition that the report reads.
+type partitionHolders struct {
+	surviving, discarded []*recordHolder
+	selection            recordSelection
+}
+
+func (r *Runner) readSurveyedReplicas(ctx context.Context, plan *Plan, canDefer bool) error {
+	reader, candidates := r.newPlanReader(plan), plan.listRecoveriesWithAncestors()
+	if len(reader.clocks) == 0 {
+		return nil
 	}
-	return nil
+	var groups []partitionHolders
+	for _, partition := range plan.survey.ListPartitions() {
+		var group partitionHolders
+		for _, nodeID := range listRecordHolders(plan.survey, partition.Id) {
+			if holder := plan.newRecordHolder(partition.Id, nodeID); holder.keptRanges == nil {
+				group.discarded = append(group.discarded, holder)
+			} else {
+				holder.lostDescendants = listLostDescendants(candidates, holder.partition)
+				group.surviving = append(group.surviving, holder)
+			}
+		}
+		plan.survivingHolders = append(plan.survivingHolders, group.surviving...)
+		_, isAncestor := reader.descendantClocks[partition.Id]
+		if canDefer && !isAncestor && len(group.surviving) > 0 && len(group.discarded) == 0 && plan.keepsOutcomes(partition.Id, group.surviving) {
+			group.selection.omitsOutcomes, plan.deferredHolders[partition.Id] = true, group.surviving[len(group.surviving)-1]
+		}
+		groups = append(groups, group)
+	}
+	workerCount := scansPerNode * len(plan.survey.Nodes)
+	if canDefer {
+		workerCount = maxParallelCount
+	}
+	return runParallel(ctx, r.Progress.startStage("reading the records of the partitions", len(groups)), workerCount, groups, func(group partitionHolders) error {
+		for _, holder := range group.surviving {
+			if err := plan.readIncompleteTransactions(ctx, reader, holder, group.selection); err != nil {
+				return err
+			}
+		}
+		for _, holder := range group.discarded {
+			if err := plan.readDiscardedCommits(ctx, reader, holder); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// keepsOutcomes reports whether partitionID will serve with the outcomes of holders, under the same ID and range.
+func (p *Plan) keepsOutcomes(partitionID uint64, holders []*recordHolder) bool {
+	return partitionID != api.MetadataPartitionID && !slices.Contains(p.undecidedIDs, partitionID) && !slices.ContainsFunc(holders, func(holder *recordHolder) bool {
+		recovery := p.findRecoveryOfReplica(partitionID, holder.nodeID)
+		return recovery != nil && !recovery.isIndependent()
+	})
 }
 
 // listRecordHolders returns nodes whose logs together hold every surviving commit of a
@@ -88,85 +130,42 @@ func (p *Plan) discardsCommitsOf(partitionID, nodeID uint64) bool {
 		replica.AppliedIndex > source.Log.Last.GetIndex() || replica.Log.Partition.GetUnsafeRecoveryCount() != source.Log.Partition.GetUnsafeRecoveryCount())
 }
 
-// newIncompleteQuery returns the request for the first page of a partition.
-func (p *Plan) newIncompleteQuery(partitionID uint64) *api.ListIncomplete {
-	query := &api.ListIncomplete{PartitionId: partitionID, Clocks: map[uint64]int64{}}
-	lowerClock := func(id uint64, clock int64) {
-		if current, isSet := query.Clocks[id]; !isSet || clock < current {
-			query.Clocks[id] = clock
-		}
-	}
-	for _, recovery := range p.Partitions {
-		if !recovery.mayLoseRows() {
-			continue
-		}
-		clock := recovery.source.GetClock()
-		lowerClock(recovery.Partition.Id, clock)
-		for _, id := range recovery.Partition.ReplacedIds {
-			lowerClock(id, 0)
-		}
-		// An earlier loss may have left the records of an ancestor's commits only on their other participants.
-		for _, id := range recovery.ancestorIDs {
-			if p.survey.Partitions[id].GetUnsafeRecoveryCount() > 0 {
-				lowerClock(id, clock)
-			}
-		}
-		// A split in a diverged log takes keys from the resumed one, which has no record of that split.
-		losesKeys := cmp.Or(recovery.sourcePartitionID, recovery.Partition.Id) == partitionID && recovery.hasDivergedSource() &&
-			!bytes.Equal(recovery.source.Log.Partition.End, recovery.Partition.End)
-		if (losesKeys || slices.Contains(recovery.ancestorIDs, partitionID)) && (query.DescendantClock == nil || clock < *query.DescendantClock) {
-			query.DescendantClock = &clock
-		}
-	}
-	return query
-}
-
-func (r *Runner) visitIncompletePages(ctx context.Context, plan *Plan, partitionID, nodeID uint64, visit func(*api.IncompleteTransactions)) error {
-	query := plan.newIncompleteQuery(partitionID)
-	for hasMore := len(query.Clocks) > 0; hasMore; hasMore = len(query.Cursor) > 0 {
-		response, err := r.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_ListIncomplete{ListIncomplete: query}}, admin.NodeTimeout)
-		if err != nil {
-			return fmt.Errorf("list the transactions of partition %d: %w", partitionID, err)
-		}
-		visit(response.GetIncomplete())
-		query.Cursor = response.GetIncomplete().GetCursor()
-	}
-	return nil
-}
-
 // readIncompleteTransactions reads a replica whose applied entries all survive.
-func (r *Runner) readIncompleteTransactions(ctx context.Context, plan *Plan, holder *recordHolder) error {
+func (p *Plan) readIncompleteTransactions(ctx context.Context, reader *recordReader, holder *recordHolder, selection recordSelection) error {
 	partitionID, nodeID := holder.partition.Id, holder.nodeID
-	lostDescendants := plan.listLostDescendants(holder.partition)
-	return r.visitIncompletePages(ctx, plan, partitionID, nodeID, func(page *api.IncompleteTransactions) {
+	return reader.visitPages(ctx, partitionID, nodeID, selection, func(page *api.IncompleteTransactions) {
 		for _, record := range page.GetTransactions() {
 			if record.State != api.UnconfirmedState {
-				transaction := plan.ensureTransaction(record)
-				transaction.mayLackRows[partitionID] = plan.mayLackSplitOffRows(record, holder.partition, lostDescendants)
-				if transaction.States[partitionID] = record.State; record.State != api.DiscardedState && holder.keptRanges != nil {
-					transaction.holders = append(transaction.holders, holder)
-				}
-			} else if recovery := plan.findUnsafeRecovery(partitionID); recovery != nil && recovery.SourceID == nodeID {
-				plan.unconfirmed = append(plan.unconfirmed, &IncompleteTransaction{ID: api.TransactionID(record.Id), Participants: record.Participants, States: map[uint64]string{partitionID: record.State}})
+				p.addSurvivingRecord(holder, record)
+			} else if recovery := p.findUnsafeRecovery(partitionID); recovery != nil && recovery.SourceID == nodeID {
+				p.unconfirmed = append(p.unconfirmed, &IncompleteTransaction{ID: api.TransactionID(record.Id), Participants: record.Participants, States: map[uint64]string{partitionID: record.State}})
 			}
 		}
-		plan.purgedBefore, plan.maxClock = max(plan.purgedBefore, page.GetPurgedBefore()), max(plan.maxClock, page.GetClock())
-		holder.inheritedFrom = page.GetInheritedFrom()
-		plan.inheritedFrom[partitionID] = max(plan.inheritedFrom[partitionID], holder.inheritedFrom)
+		p.purgedBefore, p.maxClock = max(p.purgedBefore, page.GetPurgedBefore()), max(p.maxClock, page.GetClock())
+		holder.inheritedFrom, holder.clock = page.GetInheritedFrom(), page.GetClock()
+		p.inheritedFrom[partitionID] = max(p.inheritedFrom[partitionID], holder.inheritedFrom)
 	})
+}
+
+func (p *Plan) addSurvivingRecord(holder *recordHolder, record *api.IncompleteTransaction) {
+	partitionID, transaction := holder.partition.Id, p.ensureTransaction(record)
+	transaction.mayLackRows[partitionID] = p.mayLackSplitOffRows(record, holder.partition, holder.lostDescendants)
+	if transaction.States[partitionID] = record.State; record.State != api.DiscardedState && holder.keptRanges != nil {
+		transaction.holders = append(transaction.holders, holder)
+	}
 }
 
 // readDiscardedCommits adds the commits of a discarded replica that the surviving ones have not
 // listed. If those may have purged the record, nothing shows whether they have the rows.
-func (r *Runner) readDiscardedCommits(ctx context.Context, plan *Plan, holder *recordHolder) error {
+func (p *Plan) readDiscardedCommits(ctx context.Context, reader *recordReader, holder *recordHolder) error {
 	partitionID := holder.partition.Id
-	return r.visitIncompletePages(ctx, plan, partitionID, holder.nodeID, func(page *api.IncompleteTransactions) {
+	return reader.visitPages(ctx, partitionID, holder.nodeID, recordSelection{}, func(page *api.IncompleteTransactions) {
 		for _, record := range page.GetTransactions() {
 			if record.State != api.CommittedState {
 				continue
 			}
-			transaction, state := plan.ensureTransaction(record), api.DiscardedState
-			if transaction.ID.StartTime() < plan.purgedBefore {
+			transaction, state := p.ensureTransaction(record), api.DiscardedState
+			if transaction.ID.StartTime() < p.purgedBefore {
 				state = unknownState
 			}
 			transaction.States[partitionID] = cmp.Or(transaction.States[partitionID], state)
@@ -187,10 +186,9 @@ func (p *Plan) ensureTransaction(record *api.IncompleteTransaction) *IncompleteT
 	return transaction
 }
 
-// ListTransactions returns, in ID order, what ListIncompleteTransactions and
-// RecoverPartitions have found.
+// ListTransactions returns, in ID order, what the Runner has found.
 func (p *Plan) ListTransactions() []*IncompleteTransaction {
-	transactions := slices.SortedFunc(maps.Values(p.transactions), func(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	transactions := slices.SortedFunc(maps.Values(p.transactions), compareIDs)
 	descendants := p.indexPartialDescendants()
 	for index, transaction := range transactions {
 		states := p.resolveStates(transaction, descendants)
@@ -206,7 +204,11 @@ func (p *Plan) ListTransactions() []*IncompleteTransaction {
 
 // ListUnconfirmedCommits returns the commits on one partition that the recovery applies whole,
 // although they may have been reported as aborted.
-func (p *Plan) ListUnconfirmedCommits() []*IncompleteTransaction { return p.unconfirmed }
+func (p *Plan) ListUnconfirmedCommits() []*IncompleteTransaction {
+	return slices.SortedFunc(slices.Values(p.unconfirmed), compareIDs)
+}
+
+func compareIDs(a, b *IncompleteTransaction) int { return bytes.Compare(a.ID[:], b.ID[:]) }
 
 func (p *PartitionRecovery) mayLoseRows() bool {
 	return p.HasLoss() && p.Partition.Id != api.MetadataPartitionID

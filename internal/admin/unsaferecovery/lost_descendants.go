@@ -10,10 +10,15 @@ import (
 // A split leaves a commit's record in the lower half, although the upper half may have its rows.
 // If that half resumes from before the split, the record no longer shows that the rows exist.
 
-// listLostDescendants returns the partitions that may have been split off ancestor, and that
+// listRecoveriesWithAncestors returns the entries that resume from before their split.
+func (p *Plan) listRecoveriesWithAncestors() []*PartitionRecovery {
+	return slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return len(recovery.ancestorIDs) == 0 })
+}
+
+// listLostDescendants returns those of candidates that may have been split off ancestor, and that
 // resume without the rows of its commits.
-func (p *Plan) listLostDescendants(ancestor *api.Descriptor) (descendants []*api.Descriptor) {
-	for _, recovery := range p.Partitions {
+func listLostDescendants(candidates []*PartitionRecovery, ancestor *api.Descriptor) (descendants []*api.Descriptor) {
+	for _, recovery := range candidates {
 		// The source of a child has the rows of its own surviving commits, and of its ancestors'.
 		isInSource := recovery.isChild && bytes.Compare(ancestor.Start, recovery.source.Log.Partition.Start) <= 0
 		if recovery.deletesSource && ancestor.Id == recovery.source.Log.Partition.Id {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -46,10 +47,26 @@ type Plan struct {
 	// clockOffset is added to this process's wall time to date a loss.
 	clockOffset time.Duration
 	// pendingLossTimes holds a lower bound of api.Descriptor.LostBefore by ID of each partition that may
-	// have resumed with one, until readLatePrepares has completed the report.
+	// have resumed with one, until the second read has completed the report.
 	pendingLossTimes map[uint64]int64
 	// mayHaveResumed is set once a node may have executed a ResumePartition or AbandonVoters request.
-	mayHaveResumed bool
+	mayHaveResumed atomic.Bool
+	// deferredHolders holds, by partition ID, the replicas whose outcomes PrepareReport has left for later.
+	deferredHolders map[uint64]*recordHolder
+	// earlierLosses is set by RepeatReport.
+	earlierLosses []*api.Descriptor
+
+	// resumedByID and replacements index the first indexedCount of Partitions.
+	resumedByID  map[uint64]*PartitionRecovery
+	replacements []*PartitionRecovery
+	indexedCount int
+}
+
+func newPlan(s *admin.Survey, lostNodeIDs []uint64) *Plan {
+	return &Plan{
+		survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{},
+		inheritedFrom: map[uint64]int64{}, pendingLossTimes: map[uint64]int64{}, deferredHolders: map[uint64]*recordHolder{},
+	}
 }
 
 // PartitionRecovery is the plan for one partition.
@@ -156,10 +173,7 @@ func (r *Runner) buildRecoveryPlan(ctx context.Context, lostNodeIDs []uint64) (*
 			return nil, fmt.Errorf("node %d is not a member of the cluster", id)
 		}
 	}
-	plan := &Plan{
-		survey: s, lostNodeIDs: lostNodeIDs, transactions: map[api.TransactionID]*IncompleteTransaction{},
-		inheritedFrom: map[uint64]int64{}, pendingLossTimes: map[uint64]int64{},
-	}
+	plan := newPlan(s, lostNodeIDs)
 	for index, partition := range partitions {
 		var nextStart []byte
 		if index+1 < len(partitions) {
@@ -334,12 +348,24 @@ func (p *Plan) addUnknownChild(previous *api.Descriptor, end []byte) {
 
 // findUnsafeRecovery returns the plan's entry that resumes partitionID from one replica, or nil.
 func (p *Plan) findUnsafeRecovery(partitionID uint64) *PartitionRecovery {
-	for _, recovery := range p.Partitions {
-		if recovery.Partition.Id == partitionID && recovery.SourceID != 0 {
-			return recovery
+	p.updateIndex()
+	return p.resumedByID[partitionID]
+}
+
+// updateIndex adds the new entries of Partitions. An indexedCount of 0 rebuilds the index.
+func (p *Plan) updateIndex() {
+	if p.indexedCount == 0 {
+		p.resumedByID, p.replacements = map[uint64]*PartitionRecovery{}, nil
+	}
+	for ; p.indexedCount < len(p.Partitions); p.indexedCount++ {
+		recovery := p.Partitions[p.indexedCount]
+		if id := recovery.Partition.Id; recovery.SourceID != 0 && p.resumedByID[id] == nil {
+			p.resumedByID[id] = recovery
+		}
+		if len(recovery.Partition.ReplacedIds) > 0 {
+			p.replacements = append(p.replacements, recovery)
 		}
 	}
-	return nil
 }
 
 // awaitsSplit reports whether a replica still holds key, and can get the split from its

@@ -1,10 +1,13 @@
 package unsaferecovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -18,6 +21,8 @@ const resumeTimeout = time.Minute
 
 // Runner plans and executes unsafe recoveries. It is safe for concurrent use, and a Plan is not.
 type Runner struct {
+	Progress Progress
+
 	admin    *admin.Admin
 	router   *router.Router
 	platform platform.Platform
@@ -25,7 +30,7 @@ type Runner struct {
 
 // NewRunner returns a Runner that uses the connections of cluster.
 func NewRunner(cluster *admin.Admin) *Runner {
-	return &Runner{cluster, cluster.GetRouter(), cluster.GetPlatform()}
+	return &Runner{admin: cluster, router: cluster.GetRouter(), platform: cluster.GetPlatform()}
 }
 
 // HasLoss reports whether a partition may have lost acknowledged commits.
@@ -35,12 +40,30 @@ func (p *Plan) HasLoss() bool {
 
 // MayHaveResumed reports whether RecoverPartitions, even if it has failed, may have made a partition
 // serve without the lost disks or nodes.
-func (p *Plan) MayHaveResumed() bool { return p.mayHaveResumed }
+func (p *Plan) MayHaveResumed() bool { return p.mayHaveResumed.Load() }
 
-// RecoverPartitions carries out plan, and returns once its partitions serve. It adds what has
-// become of their prepared transactions to the report. After a failure, a new plan
-// holds the partitions that remain.
+// RecoverPartitions carries out plan, after PrepareReport or ListIncompleteTransactions. Once its partitions
+// serve, it completes the report. After a failure, a new plan holds the partitions that remain.
 func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
+	if err := r.resumePlan(ctx, plan); err != nil {
+		return err
+	}
+	read, err := r.startSecondRead(ctx, plan)
+	if err == nil {
+		err = read.readPreparedRecords(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	isResumed := func(partition *api.Descriptor) bool { return partition.GetUnsafeRecoveryCount() > 0 }
+	if err = plan.CheckComplete(); err == nil && (plan.HasLoss() || slices.ContainsFunc(plan.survey.ListPartitions(), isResumed)) {
+		err = r.resolveAbsentPartitions(ctx, plan.listReplacedIDs())
+	}
+	return errors.Join(err, read.readOutcomes(ctx))
+}
+
+// resumePlan returns once the partitions of plan serve.
+func (r *Runner) resumePlan(ctx context.Context, plan *Plan) error {
 	runID := r.platform.GetRandom() | 1
 	if len(plan.Partitions) > 0 {
 		offsets, err := r.lockNodes(ctx, plan.survey, runID)
@@ -53,7 +76,7 @@ func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
 	}
 	// The metadata partition, which may be in the plan, allocates the new IDs. A source that is
 	// deleted may have a vote until its own partition has resumed.
-	var deferred, lossless []*PartitionRecovery
+	var deferred, lossless, expiring []*PartitionRecovery
 	for _, recovery := range plan.Partitions {
 		switch {
 		case !recovery.hasOwnRequest():
@@ -62,10 +85,11 @@ func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
 		case !recovery.expiresTransactions():
 			lossless = append(lossless, recovery)
 		default:
-			if err := r.resumePartition(ctx, plan, recovery, runID); err != nil {
-				return err
-			}
+			expiring = append(expiring, recovery)
 		}
+	}
+	if err := r.resumePartitions(ctx, plan, "resuming the partitions with a loss", expiring, runID); err != nil {
+		return err
 	}
 	// A partition that gets no loss time of its own must not vote before it knows those of the others.
 	if len(plan.Partitions) > 0 {
@@ -73,10 +97,8 @@ func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
 			return err
 		}
 	}
-	for _, recovery := range lossless {
-		if err := r.resumePartition(ctx, plan, recovery, runID); err != nil {
-			return err
-		}
+	if err := r.resumePartitions(ctx, plan, "resuming the partitions without a loss", lossless, runID); err != nil {
+		return err
 	}
 	if err := r.abandonLostNodes(ctx, plan, runID); err != nil {
 		return err
@@ -93,34 +115,18 @@ func (r *Runner) RecoverPartitions(ctx context.Context, plan *Plan) error {
 		}
 	}
 	for _, recovery := range deferred {
-		if err := r.replaceProvisionalIDs(ctx, recovery); err != nil {
+		if err := r.replaceProvisionalIDs(ctx, plan, recovery); err != nil {
 			return err
 		}
-		if err := r.resumePartition(ctx, plan, recovery, runID); err != nil {
-			return err
-		}
-	}
-	for _, recovery := range plan.Partitions {
-		id := recovery.Partition.Id
-		route, err := r.admin.LocatePartition(ctx, id)
-		if err == nil && recovery.mayLoseRows() {
-			err = r.readIncompleteTransactions(ctx, plan, &recordHolder{nodeID: route.LeaderId, partition: recovery.Partition})
-		}
-		if err != nil {
+		if err := r.resumePartitions(ctx, plan, "resuming a partition from the rows of another", []*PartitionRecovery{recovery}, runID); err != nil {
 			return err
 		}
 	}
-	if err := r.readLatePrepares(ctx, plan); err != nil {
+	current := r.Progress.startStage("waiting until the partitions serve", len(plan.Partitions))
+	return runParallel(ctx, current, maxParallelCount, plan.Partitions, func(recovery *PartitionRecovery) error {
+		_, err := r.admin.LocatePartition(ctx, recovery.Partition.Id)
 		return err
-	}
-	if len(plan.undecidedIDs) > 0 {
-		return plan.CheckComplete()
-	}
-	isResumed := func(partition *api.Descriptor) bool { return partition.GetUnsafeRecoveryCount() > 0 }
-	if plan.HasLoss() || slices.ContainsFunc(plan.survey.ListPartitions(), isResumed) {
-		return r.resolveAbsentPartitions(ctx, plan.listReplacedIDs())
-	}
-	return nil
+	})
 }
 
 // lockNodes excludes all other runs. It fails if one has begun or resumed anything since the
@@ -144,14 +150,14 @@ func (p *PartitionRecovery) listDescriptors() []*api.Descriptor {
 	return append([]*api.Descriptor{p.Partition}, p.children...)
 }
 
-func (r *Runner) replaceProvisionalIDs(ctx context.Context, recovery *PartitionRecovery) error {
+func (r *Runner) replaceProvisionalIDs(ctx context.Context, plan *Plan, recovery *PartitionRecovery) error {
 	for _, partition := range recovery.listDescriptors() {
 		if hasProvisionalID(partition) {
 			id, err := r.admin.AllocatePartitionID(ctx)
 			if err != nil {
 				return err
 			}
-			partition.Id = id
+			partition.Id, plan.indexedCount = id, 0
 		}
 	}
 	return nil
@@ -163,7 +169,49 @@ func (p *PartitionRecovery) expiresTransactions() bool {
 	return p.Partition.Id != api.MetadataPartitionID && (p.HasLoss() || len(p.children) > 0)
 }
 
-func (r *Runner) resumePartition(ctx context.Context, plan *Plan, recovery *PartitionRecovery, runID uint64) error {
+// isIndependent reports whether the partition resumes from its own log, with the same ID and range, and
+// so neither needs nor frees the range of another replica.
+func (p *PartitionRecovery) isIndependent() bool {
+	applied := p.source.GetLog().GetPartition()
+	return p.SourceID != 0 && !p.IsEmpty && !p.isChild && len(p.children) == 0 && p.sourcePartitionID == 0 &&
+		applied.GetId() == p.Partition.Id && bytes.Equal(applied.End, p.Partition.End)
+}
+
+// resumePartitions keeps the order of recoveries, except among consecutive independent ones.
+func (r *Runner) resumePartitions(ctx context.Context, plan *Plan, description string, recoveries []*PartitionRecovery, runID uint64) error {
+	current, workerCount := r.Progress.startStage(description, len(recoveries)), maxParallelCount
+	for _, status := range plan.survey.Nodes {
+		if !status.RecoveryLock.GetResumesInParallel() {
+			workerCount = 1
+		}
+	}
+	var mutex sync.Mutex
+	for len(recoveries) > 0 {
+		count := slices.IndexFunc(recoveries, func(recovery *PartitionRecovery) bool { return !recovery.isIndependent() })
+		if count < 0 {
+			count = len(recoveries)
+		}
+		count = max(count, 1)
+		err := runParallel(ctx, current, workerCount, recoveries[:count], func(recovery *PartitionRecovery) error {
+			mutex.Lock()
+			request := &api.Request{Body: &api.Request_ResumePartition{ResumePartition: r.newResumeRequest(plan, recovery, runID)}}
+			mutex.Unlock()
+			_, err := r.router.CallNode(ctx, recovery.SourceID, request, resumeTimeout)
+			if router.GetErrorCode(err) != api.ErrorCode_ERROR_CODE_REFUSED {
+				plan.mayHaveResumed.Store(true)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		recoveries = recoveries[count:]
+	}
+	return nil
+}
+
+// newResumeRequest also adds the request's loss time to plan.
+func (r *Runner) newResumeRequest(plan *Plan, recovery *PartitionRecovery, runID uint64) *api.ResumePartition {
 	resume := &api.ResumePartition{
 		Partition: recovery.Partition, Last: recovery.source.GetLog().GetLast(), Children: recovery.children, RunId: runID, LostNodeIds: plan.lostNodeIDs,
 		SourcePartitionId: recovery.sourcePartitionID, ExpectsNoLoss: !recovery.HasLoss(),
@@ -178,12 +226,11 @@ func (r *Runner) resumePartition(ctx context.Context, plan *Plan, recovery *Part
 		if resume.LostBefore != 0 {
 			plan.pendingLossTimes[partition.Id] = resume.LostBefore
 		}
+		if own := plan.findUnsafeRecovery(partition.Id); own.mayLoseRows() {
+			partition.LossPeriod = &api.LossPeriod{SurvivingClock: own.source.GetClock(), ResumedClock: max(resume.LostBefore, resume.MinClock)}
+		}
 	}
-	_, err := r.router.CallNode(ctx, recovery.SourceID, &api.Request{Body: &api.Request_ResumePartition{ResumePartition: resume}}, resumeTimeout)
-	if router.GetErrorCode(err) != api.ErrorCode_ERROR_CODE_REFUSED {
-		plan.mayHaveResumed = true
-	}
-	return err
+	return resume
 }
 
 func (r *Runner) abandonLostNodes(ctx context.Context, plan *Plan, runID uint64) error {
@@ -197,7 +244,7 @@ func (r *Runner) abandonLostNodes(ctx context.Context, plan *Plan, runID uint64)
 	slices.Sort(nodeIDs)
 	request := &api.Request{Body: &api.Request_AbandonVoters{AbandonVoters: &api.AbandonVoters{NodeIds: plan.lostNodeIDs, RunId: runID}}}
 	for _, nodeID := range slices.Compact(nodeIDs) {
-		plan.mayHaveResumed = true
+		plan.mayHaveResumed.Store(true)
 		if _, err := r.router.CallNode(ctx, nodeID, request, admin.NodeTimeout); err != nil {
 			return err
 		}

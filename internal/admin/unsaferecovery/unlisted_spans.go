@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -19,8 +20,8 @@ const (
 	ReasonExpired = "expired"
 	// ReasonSplit means that the range has writes whose records a split has left in a partition that lost them.
 	ReasonSplit = "split"
-	// ReasonInterrupted means that the range may have resumed, and the run has ended before it had
-	// read the commits that were in progress.
+	// ReasonInterrupted means that the run has ended before it had read the outcomes, or the commits
+	// that were in progress when the range resumed.
 	ReasonInterrupted = "interrupted"
 )
 
@@ -36,6 +37,7 @@ type UnlistedSpan struct {
 // ListUnlistedSpans returns the spans of ReasonExpired, and then those of ReasonSplit and
 // ReasonInterrupted, each in key order.
 func (p *Plan) ListUnlistedSpans() (spans []UnlistedSpan) {
+	spans = p.listEarlierLossSpans()
 	for _, recovery := range p.Partitions {
 		if p.mayLackExpiredCommit(recovery) {
 			spans = append(spans, UnlistedSpan{recovery.Partition, convertBound(recovery.source.GetClock()), convertBound(p.purgedBefore), ReasonExpired})
@@ -57,7 +59,7 @@ func (p *Plan) ListUnlistedSpans() (spans []UnlistedSpan) {
 		}
 	}
 	for _, recovery := range p.Partitions {
-		if recovery.mayLoseRows() && p.pendingLossTimes[recovery.Partition.Id] != 0 {
+		if recovery.mayLoseRows() && (p.pendingLossTimes[recovery.Partition.Id] != 0 || len(p.deferredHolders) > 0) {
 			spans = append(spans, UnlistedSpan{recovery.Partition, convertBound(recovery.source.GetClock()), time.Time{}, ReasonInterrupted})
 		}
 	}
@@ -67,7 +69,7 @@ func (p *Plan) ListUnlistedSpans() (spans []UnlistedSpan) {
 // listLossesOfUnrecordedCommits returns the recoveries that may lose the other part of a commit whose rows
 // child keeps, and whose record an ancestor of child has lost before this plan. partitions is in key order.
 func (p *Plan) listLossesOfUnrecordedCommits(partitions []*api.Descriptor, child *api.Descriptor) (losses []*PartitionRecovery) {
-	if own := p.findUnsafeRecovery(child.Id); child.RangeGeneration == 1 || own != nil && own.IsEmpty {
+	if own := p.findUnsafeRecovery(child.Id); len(p.Partitions) == 0 || child.RangeGeneration == 1 || own != nil && own.IsEmpty {
 		return nil
 	}
 	var lossTime int64
@@ -94,7 +96,11 @@ func convertBound(unixNanoseconds int64) time.Time {
 }
 
 func (p *Plan) mayLackExpiredCommit(recovery *PartitionRecovery) bool {
-	return p.purgedBefore != 0 && recovery.mayLoseRows() && recovery.source.GetClock()-int64(api.MaxTimeout) < p.purgedBefore
+	return recovery.mayLoseRows() && p.mayHavePurgedCommitAfter(recovery.source.GetClock())
+}
+
+func (p *Plan) mayHavePurgedCommitAfter(timestamp int64) bool {
+	return p.purgedBefore != 0 && timestamp-int64(api.MaxTimeout) < p.purgedBefore
 }
 
 // GetExpiryTime returns the start time before which ListTransactions may lack incomplete
@@ -119,7 +125,9 @@ func (p *Plan) ListSplitOffRanges() (ranges []*api.Descriptor) {
 func (p *Plan) listLostSplits() iter.Seq2[*api.Descriptor, []*PartitionRecovery] {
 	return func(yield func(*api.Descriptor, []*PartitionRecovery) bool) {
 		partitions := p.survey.ListPartitions()
-		losses := slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool { return !recovery.mayLoseRows() })
+		losses := slices.DeleteFunc(slices.Clone(p.Partitions), func(recovery *PartitionRecovery) bool {
+			return !recovery.mayLoseRows() || recovery.isIndependent() && !hasStartInside(partitions, recovery.Partition)
+		})
 		for _, partition := range partitions {
 			if own := p.findUnsafeRecovery(partition.Id); partition.RangeGeneration == 1 || own != nil && (own.IsEmpty || own.isChild) {
 				continue
@@ -136,6 +144,15 @@ func (p *Plan) listLostSplits() iter.Seq2[*api.Descriptor, []*PartitionRecovery]
 			}
 		}
 	}
+}
+
+// hasStartInside reports whether one of partitions, from Survey.ListPartitions, starts after the start of outer and in its range.
+func hasStartInside(partitions []*api.Descriptor, outer *api.Descriptor) bool {
+	isAfter := func(index int) bool {
+		return partitions[index].Id == api.MetadataPartitionID || bytes.Compare(partitions[index].Start, outer.Start) > 0
+	}
+	index := sort.Search(len(partitions), isAfter)
+	return index < len(partitions) && partitions[index].Id != api.MetadataPartitionID && outer.ContainsKey(partitions[index].Start)
 }
 
 func (p *Plan) hasLostSplit(loss *PartitionRecovery, child *api.Descriptor, getAncestorIDs func() []uint64) bool {

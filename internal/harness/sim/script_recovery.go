@@ -98,7 +98,7 @@ func (c *Cluster) RecoverPartitions(lostNodeIDs ...uint64) *unsaferecovery.Plan 
 	operator, ctx := c.Control.ConnectAdmin(), c.Control.NewTimeoutContext(LivenessTimeout)
 	plan, err := unsaferecovery.NewRunner(operator).PlanRecovery(ctx, lostNodeIDs)
 	c.RequireSuccess("plan the recovery", err)
-	c.RequireSuccess("list the incomplete transactions", unsaferecovery.NewRunner(operator).ListIncompleteTransactions(ctx, plan))
+	c.RequireSuccess("prepare the report", unsaferecovery.NewRunner(operator).PrepareReport(ctx, plan))
 	for _, p := range plan.Partitions {
 		c.writeTrace("the recovery plan has %s, source %d and lost voters %v", FormatMessage(p.Partition.ProtoReflect()), p.SourceID, p.LostVoters)
 		switch {
