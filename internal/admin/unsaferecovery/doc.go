@@ -21,7 +21,7 @@
 // restarted, or another run has acted, since the survey. The source asks the other replicas itself
 // immediately before it acts, and refuses if the plan's premise no longer holds. It then becomes
 // the only voter, at a generation, term and index so high that every other replica needs a snapshot.
-// An interrupted run is completed by a new plan.
+// Partitions that resume from their own logs do so in parallel. An interrupted run is completed by a new plan.
 //
 // The new descriptor records a loss. Transactions without a record then expire instead of aborting,
 // and other partitions prepare no transaction that may have a lost vote, since its client would
@@ -29,6 +29,13 @@
 // the descriptors of those with one.
 //
 // # Report
+//
+// Outcomes outlast a recovery, so PrepareReport reads only the rest first: each partition's clock,
+// prepared records and unapplied entries, and all of a replica that is discarded or changes its ID or
+// range. Once the partitions serve and all nodes know of the losses, a second read takes the prepared
+// records and clocks again, and then the outcomes up to those clocks. A commit at or below the first
+// clock precedes the recovery. A later one is listed only if it may have a lost vote. Each descriptor
+// keeps its api.LossPeriod for RepeatReport. See journal/parallel-recovery.md.
 //
 // The report claims only what a surviving replica proves:
 //

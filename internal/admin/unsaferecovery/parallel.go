@@ -13,7 +13,7 @@ const (
 	// maxParallelCount bounds the short requests in progress. A node's resumptions share its flushes and syncs.
 	maxParallelCount = 512
 	// scansPerNode bounds the reads of outcomes, whose pages each delay payments by a millisecond.
-	scansPerNode = 4
+	scansPerNode = 8
 )
 
 // stage is one step of a run, for each of totalCount partitions or nodes.
