@@ -30,6 +30,11 @@ func startFollower(t *testing.T) (*replica, func(kind pb.MessageType, fromNodeID
 	}
 }
 
+func startPlannedCampaign(r *replica) {
+	r.election.StartPlannedCampaign()
+	r.processReady()
+}
+
 func TestVoteOfDepartingVoterElectsNobody(t *testing.T) {
 	r, deliver := startFollower(t)
 	demotion := &pb.ConfChangeV2{
@@ -37,7 +42,7 @@ func TestVoteOfDepartingVoterElectsNobody(t *testing.T) {
 		Context: api.MustMarshal(&api.Descriptor{Id: r.id, Generation: 2, RangeGeneration: 1, Voters: []uint64{1, 3}, Learners: []uint64{2}}),
 	}
 	deliver(pb.MsgApp, 3, 2, &logpb.LogEntry{Term: 2, Configuration: true, Data: api.MustMarshal(demotion)})
-	deliver(pb.MsgTimeoutNow, 3, 2)
+	startPlannedCampaign(r)
 	if deliver(pb.MsgVoteResp, 2, 3); r.leader != nil {
 		t.Fatal("node 1 leads with the vote of node 2, whose demotion is in its log")
 	}

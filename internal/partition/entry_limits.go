@@ -27,15 +27,15 @@ func (r *replica) deferOutput(meter storage.Meter) bool {
 // restarted voter may refuse its vote to a shorter log.
 func (r *replica) eraseUnsendableEntries() {
 	entries := r.log.ListAfter(r.log.Commit)
-	first := slices.IndexFunc(entries, func(entry *raftlog.Entry) bool { return len(entry.Data) > api.MaxPeerMessageBytes })
-	isConfiguration := func(entry *raftlog.Entry) bool { return raftlog.IsConfiguration(entry) }
+	first := slices.IndexFunc(entries, func(entry raftlog.Entry) bool { return len(entry.Data) > api.MaxPeerMessageBytes })
+	isConfiguration := func(entry raftlog.Entry) bool { return entry.IsConfiguration }
 	// A sole voter commits without sending.
 	if first < 0 || len(r.descriptor.Voters) == 1 || len(r.descriptor.Voters) == 2 && slices.ContainsFunc(entries[:first], isConfiguration) {
 		return
 	}
-	var erased []*raftlog.Entry
+	var erased []raftlog.Entry
 	for _, entry := range entries[first:] {
-		erased = append(erased, &raftlog.Entry{Index: entry.Index, Term: entry.Term})
+		erased = append(erased, raftlog.Entry{Index: entry.Index, Term: entry.Term})
 	}
 	r.log.AppendEntries(erased)
 	r.log.WriteRecord(erased)

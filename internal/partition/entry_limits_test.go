@@ -87,8 +87,8 @@ func TestRestartErasesEntryThatCouldNotBeReplicated(t *testing.T) {
 			}
 		}
 		for offset, expected := range testCase.expected {
-			if entry := replayed.ListAfter(replayed.GetBaseIndex())[offset]; len(entry.Data) != expected || entry.GetTerm() != 2 {
-				t.Errorf("voters %v: entry %d has %d bytes and term %d, expected %d and 2", testCase.voters, entry.GetIndex(), len(entry.Data), entry.GetTerm(), expected)
+			if entry := replayed.ListAfter(replayed.GetBaseIndex())[offset]; len(entry.Data) != expected || entry.Term != 2 {
+				t.Errorf("voters %v: entry %d has %d bytes and term %d, expected %d and 2", testCase.voters, entry.Index, len(entry.Data), entry.Term, expected)
 			}
 		}
 	}

@@ -56,7 +56,7 @@ func (l *leader) IsAwaited(nodeID uint64) bool {
 	return l.switcher.IsTarget(nodeID) || l.replica.descriptor.HasVoter(nodeID) && !l.replica.descriptor.HasQuorum(isCurrent)
 }
 
-func (l *leader) SendAppend(nodeID, previousIndex uint64, entries []*raftlog.Entry) {
+func (l *leader) SendAppend(nodeID, previousIndex uint64, entries []raftlog.Entry) {
 	l.replica.sendRaftMessage(l.replica.group.NewAppend(nodeID, previousIndex, entries))
 }
 

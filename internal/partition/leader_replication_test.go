@@ -15,7 +15,7 @@ import (
 func TestFollowerGetsEntriesAgainWhoseAcknowledgementRaftIgnored(t *testing.T) {
 	r, deliver := startFollower(t)
 	deliver(pb.MsgApp, 3, 2)
-	deliver(pb.MsgTimeoutNow, 3, 2)
+	startPlannedCampaign(r)
 	deliver(pb.MsgVoteResp, 3, 3)
 	respond := func(response *pb.Message) {
 		response.Type, response.From, response.To, response.Term = pb.MsgAppResp.Enum(), new(uint64(2)), new(uint64(1)), new(uint64(3))
@@ -36,7 +36,7 @@ func TestRemovalByEarlierLeaderReturnsCredit(t *testing.T) {
 		Context: api.MustMarshal(&api.Descriptor{Id: r.id, Generation: 2, RangeGeneration: 1, Voters: []uint64{1, 2}}),
 	}
 	deliver(pb.MsgApp, 2, 2, &logpb.LogEntry{Term: 2, Configuration: true, Data: api.MustMarshal(removal)})
-	deliver(pb.MsgTimeoutNow, 2, 2)
+	startPlannedCampaign(r)
 	deliver(pb.MsgVoteResp, 2, 3)
 	require.Equal(t, raftlog.EntryOverheadBytes, r.worker.sendWindows.GetLiveBytes(3), "liveBytes before the removal")
 

@@ -50,7 +50,8 @@ func (l *leader) useSnapshotSlot(nodeID uint64) (isUsed bool) {
 func (l *leader) startOutgoingSnapshot(nodeID uint64) {
 	w, r, limiter := l.worker, l.replica, l.worker.sendWindows.GetBulkLimiter(nodeID)
 	w.store.Flush()
-	message, _ := r.group.NewSnapshotMessage(nodeID).Encode()
+	snapshot := r.group.NewSnapshotMessage(nodeID)
+	message, _ := snapshot.Encode()
 	r.outgoing.StartTransfer(raftsnapshot.Offer{
 		ToNodeID: nodeID, ToIncarnation: w.view[nodeID].Incarnation, Index: r.getAppliedIndex(), Partition: r.descriptor,
 		Message: message, RecordChunk: limiter.RecordCatchUp,

@@ -108,7 +108,7 @@ func (l *leader) proposeMembership(change membership.Change, c *call) {
 }
 
 func (r *replica) applyMembershipChange(change *consensus.Change) {
-	r.group.ApplyChange(change)
+	r.group.ApplyChange()
 	// Without the commit index in the log, a restart would wait for a voter that this
 	// change has excluded.
 	r.log.WriteRecord(nil)

@@ -28,7 +28,7 @@ func (r *replica) step(message consensus.Message) {
 	if message.GetKind() == consensus.KindVoteResponse && message.GetTerm() == r.recoveryCounts.abandonedTerm {
 		return
 	}
-	if r.group.StepMessage(message) {
+	if r.group.StepMessage(message); r.group.HasOutput() {
 		r.markDirty()
 	}
 }
@@ -105,35 +105,40 @@ func (r *replica) processOutput(mayDefer bool) {
 	r.log.ReleaseEntries()
 }
 
-func (r *replica) handleOutput(output consensus.Output) {
+func (r *replica) handleOutput(output *consensus.Output) {
 	if output.IsLeadershipChanged {
 		r.handleRoleChange(output.IsNewTerm)
 	}
-	for task := range output.ListTasks() {
-		switch task.Kind {
-		case consensus.TaskPersist:
-			r.appendEntries(task, output.NeedsRecord)
-		case consensus.TaskInstallSnapshot:
-			r.installSnapshot(task)
-		case consensus.TaskApply:
-			// An entry may end the leadership, and with it the announcements.
-			if r.leader != nil && r.leader.announcesCommit {
-				r.leader.sendAppends()
-			}
-			r.applyEntries(task)
-		case consensus.TaskSend:
-			if message := task.GetMessage(); message.GetKind() != consensus.KindHeartbeat || r.leader != nil && r.leader.shouldSendHeartbeat(message.GetTo()) {
-				r.sendRaftMessage(message)
-			}
+	for _, message := range output.Messages {
+		if message.GetKind() != consensus.KindHeartbeat || r.leader != nil && r.leader.shouldSendHeartbeat(message.GetTo()) {
+			r.sendRaftMessage(message)
 		}
+	}
+	if output.HasSnapshot {
+		r.installSnapshot(output)
+		return
+	}
+	if output.NeedsRecord {
+		r.log.AppendEntries(output.NewEntries)
+		r.log.WriteRecord(output.NewEntries)
+	}
+	if len(output.CommittedEntries) > 0 {
+		// An entry may end the leadership, and with it the announcements.
+		if r.leader != nil && r.leader.announcesCommit {
+			r.leader.sendAppends()
+		}
+		r.applyEntries(output.CommittedEntries)
 	}
 	if r.state != nil && !r.isPaused() {
 		r.worker.prefetcher.LoadEntries(r.state, output.NewEntries, r.leader != nil, &r.entryLoads)
 	}
-	for round := range output.ListConfirmedRounds() {
-		if r.leader != nil {
-			r.leader.confirmations.CompleteRound(round)
-		}
+	if output.ConfirmedRound != 0 && r.leader != nil {
+		r.leader.confirmations.CompleteRound(output.ConfirmedRound)
+	}
+	if output.NeedsSync() {
+		r.log.CallAfterSync(func() { r.deliverResponses(output) })
+	} else {
+		output.Release()
 	}
 }
 
@@ -154,25 +159,21 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	r.dispatchParked()
 }
 
-func (r *replica) appendEntries(task consensus.Task, needsRecord bool) {
-	if needsRecord {
-		r.log.AppendEntries(task.GetEntries())
-		r.log.WriteRecord(task.GetEntries())
+// deliverResponses ends output, once the replica's records are durable.
+func (r *replica) deliverResponses(output *consensus.Output) {
+	defer output.Release()
+	if r.isRemoved {
+		return
 	}
-	if task.HasResponses() {
-		r.log.CallAfterSync(func() { r.deliverResponses(task) })
-	}
-}
-
-func (r *replica) deliverResponses(task consensus.Task) {
-	for response := range task.ListResponses() {
-		switch {
-		case r.isRemoved:
-		case response.GetTo() == r.worker.nodeID:
+	for _, response := range output.Responses {
+		if response.GetTo() == r.worker.nodeID {
 			r.step(response)
-		default:
+		} else {
 			r.sendRaftMessage(response)
 		}
+	}
+	if r.group.RecordSync(output); output.HasSnapshot || r.group.HasOutput() {
+		r.markDirty()
 	}
 }
 
@@ -201,9 +202,9 @@ func (r *replica) sendRaftMessage(message consensus.Message) {
 }
 
 // decodeEntry returns entry for the storage, and its configuration change, if any.
-func decodeEntry(entry *raftlog.Entry) (decoded storage.Entry, change *consensus.Change) {
-	decoded = storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
-	if raftlog.IsConfiguration(entry) {
+func decodeEntry(entry raftlog.Entry) (decoded storage.Entry, change *consensus.Change) {
+	decoded = storage.Entry{Index: entry.Index, Term: entry.Term}
+	if entry.IsConfiguration {
 		change = consensus.DecodeChange(entry)
 		decoded.Partition = change.Partition
 	} else {
@@ -212,29 +213,28 @@ func decodeEntry(entry *raftlog.Entry) (decoded storage.Entry, change *consensus
 	return decoded, change
 }
 
-func (r *replica) applyEntries(task consensus.Task) {
-	r.worker.metrics.Add(metrics.LogEntries, int64(len(task.GetEntries())))
-	for _, entry := range task.GetEntries() {
+func (r *replica) applyEntries(entries []raftlog.Entry) {
+	r.worker.metrics.Add(metrics.LogEntries, int64(len(entries)))
+	for _, entry := range entries {
 		if r.isRemoved {
 			return
 		}
 		r.applyEntry(entry)
 	}
-	r.deliverResponses(task)
 }
 
-func (r *replica) applyEntry(entry *raftlog.Entry) {
+func (r *replica) applyEntry(entry raftlog.Entry) {
 	// The entries of a leader's own term are an empty one and then its proposals.
-	isOwn := r.leader != nil && entry.GetTerm() == r.log.Term
-	isFirst := entry.GetTerm() > r.state.State.AppliedTerm
+	isOwn := r.leader != nil && entry.Term == r.log.Term
+	isFirst := entry.Term > r.state.State.AppliedTerm
 	var command *logpb.Command
 	var applied func(storage.Effects)
 	if isOwn && !isFirst {
 		command, applied = r.leader.proposals.PopProposal()
 	}
-	decoded := storage.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Command: command}
+	decoded := storage.Entry{Index: entry.Index, Term: entry.Term, Command: command}
 	var change *consensus.Change
-	if command == nil && !raftlog.IsConfiguration(entry) {
+	if command == nil && !entry.IsConfiguration {
 		decoded.Command = r.worker.commitDecoder.Decode(entry.Data)
 	} else if command == nil {
 		decoded, change = decodeEntry(entry)
@@ -250,7 +250,7 @@ func (r *replica) applyEntry(entry *raftlog.Entry) {
 	if change != nil {
 		r.applyMembershipChange(change)
 	} else if effects.Child != nil {
-		r.applySplit(effects.Child, entry.GetIndex())
+		r.applySplit(effects.Child, entry.Index)
 	}
 	if isOwn && isFirst {
 		r.leader.takeOver(handoff)

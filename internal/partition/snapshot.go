@@ -67,7 +67,7 @@ func (r *replica) SubmitSnapshot(encoded []byte) (isSubmitted bool) {
 
 // installSnapshot replaces the replica's data atomically. A crash leaves either
 // the old state, or the new state with a log that loadReplica then drops.
-func (r *replica) installSnapshot(task consensus.Task) {
+func (r *replica) installSnapshot(output *consensus.Output) {
 	w := r.worker
 	partition, commit := r.incoming.StartInstallation()
 	// The snapshot's commit index says nothing about the old entries. A checkpoint
@@ -82,12 +82,12 @@ func (r *replica) installSnapshot(task consensus.Task) {
 				w.replicaStore.Engine.Flush()
 			}
 			commit()
-			w.loop.Post(func() { r.finishSnapshot(task) })
+			w.loop.Post(func() { r.finishSnapshot(output) })
 		})
 	})
 }
 
-func (r *replica) finishSnapshot(task consensus.Task) {
+func (r *replica) finishSnapshot(output *consensus.Output) {
 	w := r.worker
 	r.incoming.FinishInstallation()
 	r.closeStandby()
@@ -95,7 +95,7 @@ func (r *replica) finishSnapshot(task consensus.Task) {
 	r.log.ResetToSnapshot(r.state.State.AppliedIndex, r.state.State.AppliedTerm)
 	r.log.Commit = r.getAppliedIndex()
 	r.log.WriteReset()
-	r.log.CallAfterSync(func() { r.deliverResponses(task) })
+	r.log.CallAfterSync(func() { r.deliverResponses(output) })
 	// A snapshot may skip the addition of a replica, or an unsafe recovery.
 	r.additionIndex = r.getAppliedIndex()
 	r.setDescriptor(r.state.State.Partition)

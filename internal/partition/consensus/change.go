@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -17,7 +18,7 @@ type Change struct {
 
 // NewChangeEntry returns the entry that replaces current by next. Their members may differ only in
 // the role of nodeID. If current is joint, next must demote its leaving voter.
-func NewChangeEntry(current, next *api.Descriptor, nodeID uint64) *raftlog.Entry {
+func NewChangeEntry(current, next *api.Descriptor, nodeID uint64) raftlog.Entry {
 	change := &pb.ConfChangeV2{Context: api.MustMarshal(next)}
 	addStep := func(kind pb.ConfChangeType, nodeID uint64) {
 		change.Changes = append(change.Changes, &pb.ConfChangeSingle{Type: &kind, NodeId: &nodeID})
@@ -38,11 +39,17 @@ func NewChangeEntry(current, next *api.Descriptor, nodeID uint64) *raftlog.Entry
 	default:
 		addStep(pb.ConfChangeAddLearnerNode, nodeID)
 	}
-	return &raftlog.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: api.MustMarshal(change)}
+	// Invariant: the library, which checks that the quorums overlap and runs on the replicas of
+	// earlier releases, derives the members of next from the steps.
+	derived := newLibraryNode(current.Voters[0], current, &api.LogPosition{}, 0, 0).ApplyConfChange(change)
+	if err := derived.Equivalent(newConfState(next)); err != nil {
+		panic(fmt.Errorf("change the role of node %d in partition %d: %w", nodeID, current.Id, err))
+	}
+	return raftlog.Entry{IsConfiguration: true, Data: api.MustMarshal(change)}
 }
 
-// DecodeChange decodes an entry for which raftlog.IsConfiguration holds.
-func DecodeChange(entry *raftlog.Entry) *Change {
+// DecodeChange decodes an entry that has IsConfiguration set.
+func DecodeChange(entry raftlog.Entry) *Change {
 	change := api.MustUnmarshal(entry.Data, &pb.ConfChangeV2{})
 	return &Change{Partition: api.MustUnmarshal(change.Context, &api.Descriptor{}), raft: change}
 }
@@ -57,13 +64,10 @@ func (c *Change) GetRemovedID() uint64 {
 	return 0
 }
 
-// ApplyChange makes the voters of change count. It must be called when its entry is applied.
-func (g *Group) ApplyChange(change *Change) { g.node.ApplyConfChange(change.raft) }
-
 // ListPendingDescriptors returns those of the unapplied changes, in log order.
 func (g *Group) ListPendingDescriptors() (pending []*api.Descriptor) {
 	for _, entry := range g.log.ListAfter(g.getAppliedIndex()) {
-		if raftlog.IsConfiguration(entry) {
+		if entry.IsConfiguration {
 			pending = append(pending, DecodeChange(entry).Partition)
 		}
 	}
@@ -81,18 +85,20 @@ func (g *Group) FindCommittedChange(committed *api.Descriptor) (index uint64) {
 		return 0
 	}
 	for _, entry := range g.log.ListAfter(g.getAppliedIndex()) {
-		if raftlog.IsConfiguration(entry) && entry.GetTerm() == committed.ChangeTerm && entry.GetIndex() > g.log.Commit &&
+		if entry.IsConfiguration && entry.Term == committed.ChangeTerm && entry.Index > g.log.Commit &&
 			DecodeChange(entry).Partition.Generation == committed.ChangeGeneration {
-			return entry.GetIndex()
+			return entry.Index
 		}
 	}
 	return 0
 }
 
 // RaiseCommitIndex commits up to a result of FindCommittedChange on a replica without a leader.
-// Raft has no call for that, so it is shown a heartbeat of the current term.
 func (g *Group) RaiseCommitIndex(index uint64) {
-	g.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(g.log.Term), Commit: &index})
+	if g.current.role != RoleLeader && g.current.term == g.log.Term {
+		g.becomeFollower(g.current.term, 0)
+		g.commitThrough(index)
+	}
 }
 
 // newConfState returns Raft's form of the members of partition, which may be nil.

@@ -4,62 +4,67 @@ import (
 	"encoding/binary"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
-
-// Raft's messages have no generated codec, and package proto allocates each of their
-// numbers separately. These functions produce and accept the same bytes. They handle
-// appends and their acknowledgements themselves, and leave the others to package proto.
 
 const (
-	raftTypeField = 1
-	// raftCommitField is the last field of an append or an acknowledgement.
-	raftCommitField = 8
+	// transferContext is the library's context in the vote requests of a planned switch.
+	transferContext = "CampaignTransfer"
+	// roundContextBytes is the size of the context of a heartbeat that has a round, and of its answer.
+	roundContextBytes = 8
 )
 
-// listRaftNumbers returns the uint64 fields of message by field number, with nil for others.
-func listRaftNumbers(message *pb.Message) [raftCommitField + 1]**uint64 {
-	return [...]**uint64{2: &message.To, 3: &message.From, 4: &message.Term, 5: &message.LogTerm, 6: &message.Index, raftCommitField: &message.Commit}
+// DecodeMessage reverses Message.Encode.
+func DecodeMessage(encoded []byte, entries []*logpb.LogEntry) (Message, error) {
+	decoded := &pb.Message{}
+	err := proto.Unmarshal(encoded, decoded)
+	message := newMessage(decoded)
+	if message.kind == KindAppend {
+		message.entries = raftlog.DecodeEntries(message.index+1, entries)
+	}
+	return message, err
 }
 
-func encodeRaftMessage(message *pb.Message) []byte {
-	if message.Type == nil || len(message.Entries)+len(message.Responses) > 0 || message.Snapshot != nil || message.Reject != nil ||
-		message.RejectHint != nil || message.Context != nil || message.Vote != nil {
-		return api.MustMarshal(message)
-	}
-	const usualBytes = 32
-	encoded := binary.AppendUvarint(protowire.AppendTag(make([]byte, 0, usualBytes), raftTypeField, protowire.VarintType), uint64(*message.Type))
-	for number, field := range listRaftNumbers(message) {
-		if field != nil && *field != nil {
-			encoded = binary.AppendUvarint(protowire.AppendTag(encoded, protowire.Number(number), protowire.VarintType), **field)
-		}
-	}
-	return encoded
+// Encode returns the message in the library's format, which all releases read, and its entries.
+func (m *Message) Encode() (encoded []byte, entries []*logpb.LogEntry) {
+	return api.MustMarshal(m.toLibraryMessage()), raftlog.EncodeEntries(m.entries)
 }
 
-func decodeRaftMessage(encoded []byte) (*pb.Message, error) {
-	decoded := &struct {
-		message pb.Message
-		kind    pb.MessageType
-		numbers [raftCommitField + 1]uint64
-	}{}
-	message := &decoded.message
-	fields := listRaftNumbers(message)
-	for remainder := encoded; len(remainder) > 0; {
-		number, wireType := protowire.DecodeTag(uint64(remainder[0]))
-		value, valueBytes := protowire.ConsumeVarint(remainder[1:])
-		switch {
-		case wireType != protowire.VarintType || valueBytes < 0 || number > raftCommitField || number != raftTypeField && fields[number] == nil:
-			return message, proto.Unmarshal(encoded, message)
-		case number == raftTypeField:
-			decoded.kind, message.Type = pb.MessageType(value), &decoded.kind
-		default:
-			decoded.numbers[number], *fields[number] = value, &decoded.numbers[number]
-		}
-		remainder = remainder[1+valueBytes:]
+// newMessage converts a message of the library, without its entries.
+func newMessage(source *pb.Message) Message {
+	message := Message{
+		kind: Kind(source.GetType()), from: source.GetFrom(), to: source.GetTo(), term: source.GetTerm(),
+		index: source.GetIndex(), logTerm: source.GetLogTerm(), commitIndex: source.GetCommit(), hintIndex: source.GetRejectHint(),
+		isRejection: source.GetReject(), isTransfer: string(source.Context) == transferContext, snapshot: source.Snapshot,
 	}
-	return message, nil
+	if len(source.Context) == roundContextBytes {
+		message.round = binary.LittleEndian.Uint64(source.Context)
+	}
+	return message
+}
+
+// toLibraryMessage reverses newMessage.
+func (m *Message) toLibraryMessage() *pb.Message {
+	message := &pb.Message{
+		Type: pb.MessageType(m.kind).Enum(), From: omitZero(m.from), To: omitZero(m.to), Term: omitZero(m.term),
+		Index: omitZero(m.index), LogTerm: omitZero(m.logTerm), Commit: omitZero(m.commitIndex), RejectHint: omitZero(m.hintIndex),
+		Reject: omitZero(m.isRejection), Snapshot: m.snapshot,
+	}
+	if m.isTransfer {
+		message.Context = []byte(transferContext)
+	} else if m.round != 0 {
+		message.Context = binary.LittleEndian.AppendUint64(nil, m.round)
+	}
+	return message
+}
+
+func omitZero[T comparable](value T) *T {
+	if value == *new(T) {
+		return nil
+	}
+	return new(value)
 }

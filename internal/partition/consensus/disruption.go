@@ -3,8 +3,6 @@ package consensus
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 )
 
@@ -31,7 +29,7 @@ func (e *Election) InterceptDisruptiveCandidate(request Message, view liveness.V
 		return false
 	}
 	if e.group.role != RoleLeader && request.GetKind() == KindPreVote {
-		e.deferredPreVote = request.raft
+		e.deferredPreVote = request
 	}
 	return true
 }
@@ -40,7 +38,7 @@ func (e *Election) InterceptDisruptiveCandidate(request Message, view liveness.V
 // intercepted pre-vote, unless this voter ranks first. The voter that suspects a node last would
 // otherwise win all its partitions.
 func (e *Election) TakeDeferredPreVote(electorate Electorate) (request Message, shouldAnswer bool) {
-	request, e.deferredPreVote = Message{e.deferredPreVote}, nil
+	request, e.deferredPreVote = e.deferredPreVote, Message{}
 	return request, request.GetTerm() > e.group.log.Term && e.drawDelay(electorate) > 0
 }
 
@@ -58,8 +56,8 @@ func (e *Election) ObserveCandidate(request Message, electorate Electorate) (sho
 // shouldEndSplitVote reports whether request comes from a rival candidate whose vote this
 // replica needs. Neither can then win the term, so one of the two starts the next at once.
 func (e *Election) shouldEndSplitVote(request Message, electorate Electorate) bool {
-	g, status, rivalID := e.group, e.group.node.BasicStatus(), request.GetFrom()
-	if request.GetKind() != KindVote || status.RaftState != raft.StateCandidate || request.GetTerm() != status.GetTerm() ||
+	g, rivalID := e.group, request.GetFrom()
+	if request.GetKind() != KindVote || g.current.role != RoleCandidate || request.GetTerm() != g.current.term ||
 		electorate.View.CanReachMajorityWithout(electorate.Partition, rivalID) {
 		return false
 	}

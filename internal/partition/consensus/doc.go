@@ -2,10 +2,16 @@
 // the only package that runs the Raft library.
 //
 // A [Group] performs no I/O and is not safe for concurrent use. After any input, the caller
-// repeats [Group.TakeOutput] while [Group.HasOutput] holds, and carries out the tasks in order.
+// repeats [Group.TakeOutput] while [Group.HasOutput] holds, and carries out each [Output].
 // It sends a leader's entries itself, with package replication, and streams snapshots from the
 // engine. A group stays out of its partition until [Group.Start], which a replica calls once it
 // has recovered from a restart.
+//
+// The library requests, grants and counts votes, with a node that exists only for one vote request
+// or campaign (voting.go). Appends, acknowledgements, commits and heartbeats are handled here
+// (follower.go, leader.go), since the library's Step and Ready cost a fifth of a node's time at
+// 1,500 partitions. Earlier releases run the library for those too, so both must answer alike:
+// TestGroupMatchesLibrary compares them on the same random inputs. See journal/steady-state.md.
 //
 // # Elections
 //
@@ -27,7 +33,7 @@
 //
 // # Changes of members
 //
-// An entry from [NewChangeEntry] carries the whole next descriptor, and Raft counts the voters of
+// An entry from [NewChangeEntry] carries the whole next descriptor, and a group counts the voters of
 // the applied one. If a leader fails between the commit of such an entry and its announcement,
 // the survivors may be a majority of the new voters only: a removed replica has deleted itself,
 // and a promoted one is not counted. They then take the commit from the directory, which holds

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -68,8 +66,8 @@ type Election struct {
 	// failoverTerm is the term sought by the last campaign for lack of a healthy leader.
 	failoverTerm uint64
 	planned      plannedElection
-	// deferredPreVote is the last one that came while the leader seemed healthy, or nil.
-	deferredPreVote *pb.Message
+	// deferredPreVote is the last one that came while the leader seemed healthy, or zero.
+	deferredPreVote Message
 	// takeOver is a request to campaign that awaits its entries, or nil.
 	takeOver *peerpb.TakeOver
 }
@@ -194,17 +192,18 @@ func (e *Election) StartCampaign() {
 	e.requestPreVotes()
 }
 
-// StepDownAndCampaign makes a leader seek the term after term, which must exceed its own. Raft
-// has no call for stepping down, so it is shown a message from term.
+// StepDownAndCampaign makes a leader seek the term after term, which must exceed its own.
 func (e *Election) StepDownAndCampaign(term uint64) {
 	e.expectLeader(e.group.nodeID)
-	e.group.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(e.group.nodeID), Term: &term})
+	if term > e.group.current.term {
+		e.group.becomeFollower(term, 0)
+	}
 	e.requestPreVotes()
 }
 
 func (e *Election) requestPreVotes() {
 	e.scheduler.Metrics.Increment(metrics.Campaigns)
-	_ = e.group.node.Campaign()
+	e.group.requestPreVotes()
 }
 
 // RequestTakeOver records that the leader has chosen this replica as its successor.
@@ -225,5 +224,5 @@ func (e *Election) StartPlannedCampaign() {
 	g := e.group
 	e.failoverTerm = 0
 	e.expectLeader(g.nodeID)
-	g.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(g.leaderID), Term: new(g.log.Term)})
+	g.requestVotes(g.log.Term)
 }

@@ -1,20 +1,14 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
-
-// maxApplyBytes bounds the entries of one TaskApply.
-const maxApplyBytes = 4 << 20
 
 // Role is a replica's part in the current term.
 type Role int
@@ -27,16 +21,38 @@ const (
 	RoleLeader       = Role(raft.StateLeader)
 )
 
+// groupState is what an input changes at once, and the caller sees after the next TakeOutput.
+type groupState struct {
+	term, vote, commitIndex uint64
+	role                    Role
+	leaderID                uint64
+}
+
 // Group is one replica's member of the Raft group of its partition. Its Raft ID is the node ID.
 type Group struct {
+	current groupState
+	// output collects the results of the inputs since the last TakeOutput, or is nil without any.
+	// Its entries replace or extend those of log.
+	output *Output
+	// takenIndex is the last entry that an Output has listed as committed, and durableIndex the
+	// last one that is on the disk.
+	//
+	// Invariant: takenIndex <= min(current.commitIndex, durableIndex).
+	takenIndex, durableIndex uint64
+	// role and leaderID are those of current at the last TakeOutput.
+	role     Role
+	leaderID uint64
+	// snapshotIndex is that of an accepted snapshot until it is durable, and otherwise 0.
+	snapshotIndex uint64
+	isStarted     bool
+
 	nodeID, partitionID uint64
 	log                 *raftlog.Log
 	getAppliedState     func() *logpb.PartitionState
-	// node is nil until Start.
-	node *raft.RawNode
-	// role and leaderID are those of node at the last TakeOutput.
-	role     Role
-	leaderID uint64
+	// leadership is valid while the current role is RoleLeader.
+	leadership leadership
+	// campaign is set while the current role is RolePreCandidate or RoleCandidate.
+	campaign *raft.RawNode
 }
 
 // NewGroup returns a group that has not started. It keeps the term, vote and commit index of log
@@ -46,25 +62,17 @@ func NewGroup(nodeID, partitionID uint64, log *raftlog.Log, getAppliedState func
 }
 
 // Start lets the replica take part in its partition. Before it, the Group accepts no input and
-// has no output. After it, the Group must not be copied.
+// has no output.
 func (g *Group) Start() {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: g.nodeID, Storage: raftStorage{g}, Applied: g.getAppliedIndex(), Logger: raftLogger{g.partitionID},
-		// Only leaders tick, to send heartbeats. Elections follow the liveness view.
-		ElectionTick: math.MaxInt32 / 2, HeartbeatTick: 1, PreVote: true,
-		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxCommittedSizePerReady: maxApplyBytes,
-		// Raft's appends are discarded, so it builds as few and as small ones as possible.
-		MaxSizePerMsg: 0, MaxInflightMsgs: 1,
-	})
-	if err != nil {
-		panic(fmt.Errorf("start Raft for partition %d: %w", g.partitionID, err))
+	g.current = groupState{term: g.log.Term, vote: g.log.Vote}
+	g.takenIndex, g.durableIndex, g.isStarted = g.getAppliedIndex(), g.log.GetLastIndex(), true
+	if g.current.commitIndex = g.log.Commit; g.log.Commit < g.takenIndex || g.log.Commit > g.durableIndex {
+		g.panicf("commit index %d is outside the applied index %d and the last index %d", g.log.Commit, g.takenIndex, g.durableIndex)
 	}
-	g.node = node
 }
 
 // IsStarted reports whether Start has been called.
-func (g *Group) IsStarted() bool { return g.node != nil }
+func (g *Group) IsStarted() bool { return g.isStarted }
 
 // Close makes GetLeaderID return 0. The caller must take no more output.
 func (g *Group) Close() { g.leaderID = 0 }
@@ -75,60 +83,112 @@ func (g *Group) GetRole() Role { return g.role }
 // GetLeaderID returns the leader as of the last TakeOutput, or 0.
 func (g *Group) GetLeaderID() uint64 { return g.leaderID }
 
-// GetMatchIndex returns the last entry whose acknowledgement by nodeID this leader has counted.
-func (g *Group) GetMatchIndex(nodeID uint64) (index uint64) {
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == nodeID {
-			index = progress.Match
-		}
-	})
-	return index
-}
-
 func (g *Group) getAppliedIndex() uint64 { return g.getAppliedState().GetAppliedIndex() }
 
-// step ignores errors. Raft rejects only the messages of non-members and the proposals of a
-// former leader, which are as good as lost.
-func (g *Group) step(message *pb.Message) { _ = g.node.Step(message) }
+// getMembers returns the descriptor whose voters count, or nil for a replica without state.
+func (g *Group) getMembers() *api.Descriptor { return g.getAppliedState().GetPartition() }
 
-// StepMessage processes a peer's message or the response to a Task. It reports whether that may
-// have caused output.
-func (g *Group) StepMessage(message Message) (isAccepted bool) {
-	switch message.GetKind() {
+func (g *Group) panicf(format string, values ...any) {
+	panic(fmt.Sprintf("Raft failed on partition %d: %s", g.partitionID, fmt.Sprintf(format, values...)))
+}
+
+// StepMessage processes a peer's message or one of Output.Responses. It retains the data of the
+// entries, but not their slice.
+func (g *Group) StepMessage(message Message) {
+	if message.IsResponse() && !g.getMembers().HasReplica(message.from) {
+		return
+	}
+	switch message.kind {
 	case KindPreVoteResponse:
 		// Raft counts a voter's first answer, and this one may be to an earlier campaign.
-		if message.IsRejection() && message.GetTerm() <= g.log.Term {
-			return false
+		if !message.isRejection || message.term > g.log.Term {
+			g.stepVote(&message)
 		}
-	case KindHeartbeat:
-		// A heartbeat's commit index rests on an acknowledgement, which may have come from a
-		// clone. Only an entry of the leader's term proves that this log is the same.
-		if g.log.GetTerm(message.GetCommitIndex()) != message.GetTerm() {
-			message.raft.Commit = nil
-		}
+	case KindPreVote, KindVote, KindVoteResponse:
+		g.stepVote(&message)
+	case KindAppend, KindHeartbeat, kindSnapshot:
+		g.stepLeaderMessage(&message)
+	case KindAppendResponse, KindHeartbeatResponse:
+		g.stepFollowerMessage(&message)
 	}
-	g.step(message.raft)
-	return true
 }
 
-// ProposeBatch copies entries to a leader's log. A replica that has just stepped down drops
-// them, and reports its new role in the next output.
-func (g *Group) ProposeBatch(entries []*raftlog.Entry) {
-	g.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(g.nodeID), Entries: entries})
-}
-
-// ConfirmLeadership sends heartbeats. Output.ListConfirmedRounds has round once a quorum has
-// answered them.
-func (g *Group) ConfirmLeadership(round uint64) {
-	g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, round))
-}
-
-// SendHeartbeats adds a heartbeat for each follower to the output, if the replica still leads.
-func (g *Group) SendHeartbeats() {
-	if g.node.BasicStatus().RaftState == raft.StateLeader {
-		g.node.Tick()
+// becomeFollower enters term, which is the current or a later one. leaderID is 0 if it is unknown.
+func (g *Group) becomeFollower(term, leaderID uint64) {
+	if term != g.current.term {
+		g.current.term, g.current.vote = term, 0
 	}
+	g.current.role, g.current.leaderID = RoleFollower, leaderID
+	g.campaign, g.leadership = nil, leadership{}
+	g.getOutput()
 }
 
 // ForgetLeader makes a follower count its term as one without a leader.
-func (g *Group) ForgetLeader() { _ = g.node.ForgetLeader() }
+func (g *Group) ForgetLeader() {
+	if g.current.role == RoleFollower && g.current.leaderID != 0 {
+		g.becomeFollower(g.current.term, 0)
+	}
+}
+
+// listNewEntries returns the entries that the log has yet to receive.
+func (g *Group) listNewEntries() []raftlog.Entry {
+	if g.output == nil {
+		return nil
+	}
+	return g.output.NewEntries
+}
+
+// getLastIndex is that of the log with the new entries.
+func (g *Group) getLastIndex() uint64 {
+	if entries := g.listNewEntries(); len(entries) > 0 {
+		return entries[len(entries)-1].Index
+	}
+	return g.log.GetLastIndex()
+}
+
+// getEntryTerm is raftlog.Log.GetTerm for the log with the new entries.
+func (g *Group) getEntryTerm(index uint64) uint64 {
+	switch entries := g.listNewEntries(); {
+	case len(entries) == 0 || index < entries[0].Index:
+		return g.log.GetTerm(index)
+	case index-entries[0].Index < uint64(len(entries)):
+		return entries[index-entries[0].Index].Term
+	}
+	return 0
+}
+
+// hasEntry also holds for the position before the oldest entry in memory.
+func (g *Group) hasEntry(index, term uint64) bool {
+	return index >= g.log.GetBaseIndex() && index <= g.getLastIndex() && g.getEntryTerm(index) == term
+}
+
+// addEntries replaces the entries from the index of entries[0] on.
+//
+// Invariant: a committed entry is never replaced.
+func (g *Group) addEntries(entries []raftlog.Entry) {
+	firstIndex, output := entries[0].Index, g.getOutput()
+	if firstIndex <= g.current.commitIndex {
+		g.panicf("entry %d of term %d conflicts with the log, whose commit index is %d", firstIndex, entries[0].Term, g.current.commitIndex)
+	}
+	keptCount := len(output.NewEntries)
+	for keptCount > 0 && output.NewEntries[keptCount-1].Index >= firstIndex {
+		keptCount--
+	}
+	clear(output.NewEntries[keptCount:])
+	output.NewEntries = append(output.NewEntries[:keptCount], entries...)
+	g.durableIndex = min(g.durableIndex, firstIndex-1)
+}
+
+// commitThrough ignores an index that is committed already.
+//
+// Invariant: the commit index never decreases, and never exceeds the last index.
+func (g *Group) commitThrough(index uint64) {
+	if index <= g.current.commitIndex {
+		return
+	}
+	if index > g.getLastIndex() {
+		g.panicf("commit index %d exceeds the last index %d", index, g.getLastIndex())
+	}
+	g.current.commitIndex = index
+	g.getOutput()
+}

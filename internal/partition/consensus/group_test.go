@@ -47,10 +47,9 @@ func TestNewsOfHigherTermDelaysCampaign(t *testing.T) {
 	require.GreaterOrEqual(t, drawHealthyDelay(group, partition), voteDelay)
 }
 
-// A restarted replica takes its members from the descriptor, and a running one from the entries.
+// NewChangeEntry panics unless the library derives the members of the descriptor from the entry.
 func TestChangeEntriesLeadToMembersOfDescriptor(t *testing.T) {
 	current := &api.Descriptor{Id: 3, Voters: []uint64{1, 2, 3}}
-	group := startGroup(1, current, 1)
 	for _, step := range []struct {
 		name   string
 		nodeID uint64
@@ -67,9 +66,27 @@ func TestChangeEntriesLeadToMembersOfDescriptor(t *testing.T) {
 		{"remove a voter", 4, &api.Descriptor{Voters: []uint64{1, 2}}},
 	} {
 		change := DecodeChange(NewChangeEntry(current, step.next, step.nodeID))
-		require.NoError(t, group.node.ApplyConfChange(change.raft).Equivalent(newConfState(change.Partition)), step.name)
+		require.NoError(t, newConfState(step.next).Equivalent(newConfState(change.Partition)), step.name)
 		removedIDs := append(slices.DeleteFunc(current.ListReplicas(), step.next.HasReplica), 0)
 		require.Equal(t, removedIDs[0], change.GetRemovedID(), step.name)
 		current = step.next
 	}
+	require.Panics(t, func() { NewChangeEntry(current, &api.Descriptor{Voters: []uint64{1, 2, 3, 4}}, 3) })
+}
+
+func TestLeadershipIsConfirmedOnlyAfterFirstCommit(t *testing.T) {
+	group := startGroup(1, &api.Descriptor{Id: 3, Voters: []uint64{1, 2, 3}}, 1)
+	group.becomeFollower(2, 0)
+	group.becomeLeader()
+	group.ConfirmLeadership(1)
+	group.SendHeartbeats()
+	output := group.TakeOutput()
+	group.log.AppendEntries(output.NewEntries)
+	require.Zero(t, output.Messages[0].round)
+
+	group.StepMessage(output.Responses[0])
+	group.StepMessage(Message{kind: KindAppendResponse, from: 2, term: 2, index: 2})
+	require.EqualValues(t, 1, group.TakeOutput().Messages[0].round)
+	group.StepMessage(Message{kind: KindHeartbeatResponse, from: 2, term: 2, round: 1})
+	require.EqualValues(t, 1, group.TakeOutput().ConfirmedRound)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Package raftlog needs only the type of an entry. The simulator inspects messages on the wire.
+// The simulator inspects messages on the wire.
 func TestNoOtherPackageRunsRaft(t *testing.T) {
 	const module, library = "github.com/handoffdb/handoffdb/", "go.etcd.io/raft/v3"
 	const format = `{{range .Imports}}{{$.ImportPath}} {{.}}{{"\n"}}{{end}}`
@@ -22,8 +22,7 @@ func TestNoOtherPackageRunsRaft(t *testing.T) {
 		}
 	}
 	require.Equal(t, map[string][]string{
-		library:              {"internal/partition/consensus"},
-		library + "/tracker": {"internal/partition/consensus"},
-		library + "/raftpb":  {"internal/partition/consensus", "internal/partition/raftlog"},
+		library:             {"internal/partition/consensus"},
+		library + "/raftpb": {"internal/partition/consensus"},
 	}, importers)
 }

@@ -1,123 +1,117 @@
 package consensus
 
 import (
-	"encoding/binary"
-	"iter"
-
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"sync"
 
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 )
 
-// TaskKind says what a Task asks for.
-type TaskKind int
-
 const (
-	// TaskSend sends Task.GetMessage to its receiver.
-	TaskSend TaskKind = iota
-	// TaskPersist appends Task.GetEntries to the log and writes a record, if Output.NeedsRecord
-	// is set. It is complete once all of the replica's records are durable.
-	TaskPersist
-	// TaskInstallSnapshot replaces the state and the log by the snapshot of the last such
-	// message. It is complete once that is durable.
-	TaskInstallSnapshot
-	// TaskApply applies Task.GetEntries, which are committed.
-	TaskApply
+	// maxApplyBytes bounds Output.CommittedEntries.
+	maxApplyBytes = 4 << 20
+	// maxFollowerApplyCount bounds them on a follower too. Their size does not bound what they read.
+	maxFollowerApplyCount = 32
 )
 
-// Task is one step that a Group leaves to its caller.
-type Task struct {
-	Kind TaskKind
-	raft *pb.Message
-}
-
-// GetMessage returns the message of a TaskSend.
-func (t Task) GetMessage() Message { return Message{t.raft} }
-
-// GetEntries returns the entries of a TaskPersist or TaskApply.
-func (t Task) GetEntries() []*raftlog.Entry { return t.raft.Entries }
-
-// HasResponses reports whether any message waits for the task.
-func (t Task) HasResponses() bool { return len(t.raft.Responses) > 0 }
-
-// ListResponses returns the messages to deliver once the task is complete, and no earlier. Those
-// for the replica's own node go to Group.StepMessage.
-func (t Task) ListResponses() iter.Seq[Message] {
-	return func(yield func(Message) bool) {
-		for _, response := range t.raft.Responses {
-			if !yield(Message{response}) {
-				return
-			}
-		}
-	}
-}
-
-// Output is the result of a Group's latest inputs.
+// Output is the result of a Group's latest inputs. The caller handles its fields in their order,
+// and then calls Release.
 type Output struct {
 	// IsLeadershipChanged is set if the role, the leader or the term has changed.
 	IsLeadershipChanged, IsNewTerm bool
-	// NeedsRecord is not set if only the commit index has changed. The next record carries that.
+	// Messages may be sent at once.
+	Messages []Message
+	// HasSnapshot asks to replace the state and the log by the snapshot of the last such message.
+	// Until the log is replaced, the Group must get no message of a leader and start no campaign.
+	HasSnapshot bool
+	// NeedsRecord asks to append NewEntries to the log, and to write them with the hard state. It
+	// is not set if only the commit index has changed. The next record carries that.
 	NeedsRecord bool
-	// NewEntries are those that the tasks append.
-	NewEntries []*raftlog.Entry
+	NewEntries  []raftlog.Entry
+	// CommittedEntries are to be applied before the next input. They are durable.
+	CommittedEntries []raftlog.Entry
+	// ConfirmedRound is the highest round of Group.ConfirmLeadership that a quorum has answered, or 0.
+	ConfirmedRound uint64
+	// Responses are delivered once the snapshot and all of the replica's records are durable, and
+	// no earlier. Those for its own node go to Group.StepMessage. Group.RecordSync follows them.
+	Responses []Message
 
-	messages   []*pb.Message
-	readStates []raft.ReadState
+	// term is the group's, and the others are the end of its log.
+	term, lastIndex, lastTerm uint64
 }
 
-// HasOutput reports whether TakeOutput has anything to return.
-func (g *Group) HasOutput() bool { return g.node.HasReady() }
+// outputPool lets all groups share a few outputs, which therefore stay in the CPU's cache.
+var outputPool = sync.Pool{New: func() any { return &Output{} }}
+
+// NeedsSync reports whether anything waits for the disk.
+func (o *Output) NeedsSync() bool { return o.NeedsRecord || len(o.Responses) > 0 }
+
+// Release ends the use of the output and of its slices.
+func (o *Output) Release() {
+	clear(o.NewEntries)
+	*o = Output{Messages: o.Messages[:0], NewEntries: o.NewEntries[:0], Responses: o.Responses[:0]}
+	outputPool.Put(o)
+}
+
+// getOutput returns the output that the next TakeOutput completes, and so makes HasOutput hold.
+func (g *Group) getOutput() *Output {
+	if g.output == nil {
+		g.output = outputPool.Get().(*Output)
+	}
+	return g.output
+}
+
+func (g *Group) queueMessage(message Message) {
+	output := g.getOutput()
+	output.Messages = append(output.Messages, message)
+}
+
+func (g *Group) queueResponse(response Message) {
+	output := g.getOutput()
+	output.Responses = append(output.Responses, response)
+}
+
+// getApplyLimit returns the last entry that may be applied.
+func (g *Group) getApplyLimit() uint64 {
+	if g.snapshotIndex != 0 {
+		return 0
+	}
+	return min(g.current.commitIndex, g.durableIndex)
+}
+
+// HasOutput reports whether TakeOutput may have anything to return.
+func (g *Group) HasOutput() bool { return g.output != nil || g.takenIndex < g.getApplyLimit() }
 
 // TakeOutput updates the role, the leader and the log's hard state, and returns what remains to be done.
-func (g *Group) TakeOutput() Output {
-	ready := g.node.Ready()
-	output := Output{NeedsRecord: ready.MustSync, NewEntries: ready.Entries, messages: ready.Messages, readStates: ready.ReadStates}
-	if state := ready.HardState; state != nil {
-		output.IsNewTerm = state.GetTerm() != g.log.Term
-		g.log.Term, g.log.Vote, g.log.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+func (g *Group) TakeOutput() *Output {
+	output, current := g.getOutput(), &g.current
+	output.IsNewTerm = current.term != g.log.Term
+	output.IsLeadershipChanged = output.IsNewTerm || current.role != g.role || current.leaderID != g.leaderID
+	output.NeedsRecord = output.IsNewTerm || current.vote != g.log.Vote || len(output.NewEntries) > 0
+	if output.NeedsRecord && !output.HasSnapshot {
+		output.term, output.lastIndex = current.term, g.getLastIndex()
+		output.lastTerm = g.getEntryTerm(output.lastIndex)
 	}
-	if ready.SoftState != nil {
-		g.role, g.leaderID = Role(ready.RaftState), ready.Lead
+	if limit := g.getApplyLimit(); g.takenIndex < limit {
+		if current.role != RoleLeader {
+			limit = min(limit, g.takenIndex+maxFollowerApplyCount)
+		}
+		output.CommittedEntries = raftlog.LimitEntries(g.log.ListAfter(g.takenIndex)[:limit-g.takenIndex], maxApplyBytes)
+		g.takenIndex += uint64(len(output.CommittedEntries))
 	}
-	output.IsLeadershipChanged = ready.SoftState != nil || output.IsNewTerm
+	g.log.Term, g.log.Vote, g.log.Commit = current.term, current.vote, current.commitIndex
+	g.role, g.leaderID, g.output = current.role, current.leaderID, nil
 	return output
 }
 
-// ListTasks returns the tasks in the order in which they must be started.
-func (o *Output) ListTasks() iter.Seq[Task] {
-	return func(yield func(Task) bool) {
-		for _, message := range o.messages {
-			if kind, isNeeded := classifyTask(message); isNeeded && !yield(Task{kind, message}) {
-				return
-			}
-		}
+// RecordSync reports that the snapshot and the records up to output are durable.
+//
+// The entries of an earlier term may have been replaced, and then appended again without a sync
+// yet. They become durable with the output that has started the current term.
+func (g *Group) RecordSync(output *Output) {
+	if output.HasSnapshot && output.lastIndex == g.snapshotIndex {
+		g.snapshotIndex = 0
 	}
-}
-
-func classifyTask(message *pb.Message) (kind TaskKind, isNeeded bool) {
-	switch message.GetType() {
-	case pb.MsgStorageAppend:
-		if message.Snapshot != nil {
-			return TaskInstallSnapshot, true
-		}
-		return TaskPersist, true
-	case pb.MsgStorageApply:
-		return TaskApply, true
-	case pb.MsgApp, pb.MsgSnap:
-		return TaskSend, false // The caller sends its own.
-	}
-	// The heartbeat of RaiseCommitIndex has no sender to answer.
-	return TaskSend, message.GetTo() != raft.None
-}
-
-// ListConfirmedRounds returns the rounds of Group.ConfirmLeadership that a quorum has answered.
-func (o *Output) ListConfirmedRounds() iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for _, state := range o.readStates {
-			if !yield(binary.BigEndian.Uint64(state.RequestCtx)) {
-				return
-			}
-		}
+	if output.term == g.current.term && output.lastIndex > g.durableIndex && g.hasEntry(output.lastIndex, output.lastTerm) {
+		g.durableIndex = output.lastIndex
 	}
 }

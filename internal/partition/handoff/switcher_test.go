@@ -100,7 +100,7 @@ func (l *testLeader) GetLeaderStatus() LeaderStatus {
 
 func (l *testLeader) ProposeHandoff(chunk *logpb.HandoffChunk) {
 	l.chunks = append(l.chunks, chunk)
-	l.log.AppendEntries([]*raftlog.Entry{{Index: new(l.log.GetLastIndex() + 1), Term: new(l.log.Term)}})
+	l.log.AppendEntries([]raftlog.Entry{{Index: l.log.GetLastIndex() + 1, Term: l.log.Term}})
 }
 
 // testTransactions has chunkCount chunks left to export.

@@ -97,7 +97,7 @@ func (l *EntryLoads) finishLoad() {
 // LoadEntries loads what applying entries would wait for: the rows of additions, and under a pin
 // those of all writes, for their undo records. A leader has read the rows of its additions already.
 // If the entries read more than a step, the rows of the large ones stay in memory until they are applied.
-func (p *Prefetcher) LoadEntries(state *storage.Partition, entries []*raftlog.Entry, isLeader bool, loads *EntryLoads) {
+func (p *Prefetcher) LoadEntries(state *storage.Partition, entries []raftlog.Entry, isLeader bool, loads *EntryLoads) {
 	hasPin := len(state.State.Pins) > 0
 	if len(entries) == 0 || isLeader && !hasPin {
 		return
@@ -115,15 +115,15 @@ func (p *Prefetcher) LoadEntries(state *storage.Partition, entries []*raftlog.En
 	}
 }
 
-func visitLoggedWrites(entry *raftlog.Entry, hasPin bool, visit func(key []byte, readsRow bool)) {
-	if !raftlog.IsConfiguration(entry) {
+func visitLoggedWrites(entry raftlog.Entry, hasPin bool, visit func(key []byte, readsRow bool)) {
+	if !entry.IsConfiguration {
 		for kind, key := range logpb.ListLoggedWrites(entry.Data) {
 			visit(key, hasPin || kind == api.MutationKind_MUTATION_KIND_ADD)
 		}
 	}
 }
 
-func (p *Prefetcher) loadLargeEntries(state *storage.Partition, entries []*raftlog.Entry, hasPin bool, loads *EntryLoads) {
+func (p *Prefetcher) loadLargeEntries(state *storage.Partition, entries []raftlog.Entry, hasPin bool, loads *EntryLoads) {
 	var keys [][]byte
 	for _, entry := range entries {
 		previousCount := len(keys)
@@ -138,7 +138,7 @@ func (p *Prefetcher) loadLargeEntries(state *storage.Partition, entries []*raftl
 	}
 	if len(keys) > 0 {
 		loads.count++
-		loader := state.Rows.NewEntryLoader(keys, entries[0].GetIndex(), entries[len(entries)-1].GetIndex())
+		loader := state.Rows.NewEntryLoader(keys, entries[0].Index, entries[len(entries)-1].Index)
 		loader.LoadInBackground(entryLoadJobCount, p.addEntryPrefetch, loads.finishLoad)
 	}
 }

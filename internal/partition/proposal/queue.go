@@ -29,7 +29,7 @@ type Queue struct {
 	// proposals is in log order.
 	proposals []pendingProposal
 	// unsubmitted holds the latest proposals, which reach Raft as one batch.
-	unsubmitted []*raftlog.Entry
+	unsubmitted []raftlog.Entry
 	// encoded holds their commands. Raft copies them, so it returns to Batcher.spareBuffers.
 	encoded []byte
 	// submitTime is when Raft received the previous batch.
@@ -52,11 +52,11 @@ func (q *Queue) AddCommand(command *logpb.Command, applied func(storage.Effects)
 	}
 	start := len(q.encoded)
 	q.encoded = api.MustAppend(q.encoded, command)
-	q.addProposal(&raftlog.Entry{Data: q.encoded[start:]}, command, applied)
+	q.addProposal(raftlog.Entry{Data: q.encoded[start:]}, command, applied)
 }
 
 // AddEntry proposes an entry that is encoded already.
-func (q *Queue) AddEntry(entry *raftlog.Entry, applied func(storage.Effects)) {
+func (q *Queue) AddEntry(entry raftlog.Entry, applied func(storage.Effects)) {
 	q.addProposal(entry, nil, applied)
 }
 
@@ -70,10 +70,10 @@ func (q *Queue) AddHandoffChunk(chunk *logpb.HandoffChunk) {
 	if cap(encoded) <= maxSpareBufferBytes {
 		b.chunkBuffer, b.chunkQueue = encoded, q
 	}
-	q.AddEntry(&raftlog.Entry{Data: encoded}, nil)
+	q.AddEntry(raftlog.Entry{Data: encoded}, nil)
 }
 
-func (q *Queue) addProposal(entry *raftlog.Entry, command *logpb.Command, applied func(storage.Effects)) {
+func (q *Queue) addProposal(entry raftlog.Entry, command *logpb.Command, applied func(storage.Effects)) {
 	q.unsubmitted = append(q.unsubmitted, entry)
 	q.proposals = append(q.proposals, pendingProposal{command, applied, q.batcher.loop.Now()})
 	q.batcher.window.RecordProposal()
@@ -145,7 +145,7 @@ func (q *Queue) ExpediteBatch() {
 // Invariant: every entry fits in a peer message, or nothing behind it could commit. The
 // limits of package txn keep entries smaller. Should one not be, the batch is dropped with an
 // error. The leader must then step down, which its transactions see as a failover.
-func (q *Queue) SubmitBatch(unappliedBytes int, propose func([]*raftlog.Entry)) error {
+func (q *Queue) SubmitBatch(unappliedBytes int, propose func([]raftlog.Entry)) error {
 	q.hasOnlyDeferredOutcomes = false
 	defer q.batcher.deferral.recordBatch()
 	count := 0

@@ -32,7 +32,7 @@ func newTestQueue() *testQueue {
 
 func (q *testQueue) submitDueBatch(t *testing.T, unappliedBytes int) (entryCount int) {
 	require.True(t, q.IsBatchDue(false))
-	require.NoError(t, q.SubmitBatch(unappliedBytes, func(entries []*raftlog.Entry) { entryCount = len(entries) }))
+	require.NoError(t, q.SubmitBatch(unappliedBytes, func(entries []raftlog.Entry) { entryCount = len(entries) }))
 	return entryCount
 }
 
@@ -70,7 +70,7 @@ func TestCommittedOutcomeWaitsAtMostUntilNextTick(t *testing.T) {
 func TestBatchEndsAtLimitOfUnappliedBytes(t *testing.T) {
 	q := newTestQueue()
 	for range 3 {
-		q.AddEntry(&raftlog.Entry{Data: make([]byte, 10)}, nil)
+		q.AddEntry(raftlog.Entry{Data: make([]byte, 10)}, nil)
 	}
 	require.Equal(t, 2, q.submitDueBatch(t, maxUnappliedBytes-11))
 	require.Equal(t, 1, q.GetUnsubmittedCount())

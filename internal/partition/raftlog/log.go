@@ -31,7 +31,7 @@ type Log struct {
 
 	// base is the position before entries[0].
 	baseIndex, baseTerm uint64
-	entries             []*Entry
+	entries             []Entry
 	// endOffsets[i] is baseOffset plus the size of entries[:i+1].
 	endOffsets []int
 	baseOffset int
@@ -61,7 +61,7 @@ func (l *Log) GetTerm(index uint64) uint64 {
 	case index < l.baseIndex || index > l.GetLastIndex():
 		return 0
 	}
-	return l.entries[index-l.baseIndex-1].GetTerm()
+	return l.entries[index-l.baseIndex-1].Term
 }
 
 // GetLastPosition returns the last index and its term.
@@ -82,7 +82,7 @@ func (l *Log) GetBytesAfter(index uint64) int {
 }
 
 // ListAfter returns the entries above index, which must be in the log.
-func (l *Log) ListAfter(index uint64) []*Entry { return l.entries[index-l.baseIndex:] }
+func (l *Log) ListAfter(index uint64) []Entry { return l.entries[index-l.baseIndex:] }
 
 func (l *Log) reset(index, term uint64) {
 	l.baseIndex, l.baseTerm, l.entries, l.endOffsets = index, term, nil, nil
@@ -90,14 +90,14 @@ func (l *Log) reset(index, term uint64) {
 
 // append replaces the suffix at which entries begin. After a gap, which replay
 // meets where the disk log was truncated, the base term is unknown.
-func (l *Log) AppendEntries(entries []*Entry) {
+func (l *Log) AppendEntries(entries []Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	if previous := entries[0].GetIndex() - 1; previous < l.baseIndex || previous > l.GetLastIndex() {
+	if previous := entries[0].Index - 1; previous < l.baseIndex || previous > l.GetLastIndex() {
 		l.reset(previous, 0)
 	} else if count := previous - l.baseIndex; previous < l.GetLastIndex() {
-		// Raft may still hold slices of the old entries.
+		// The caller may still hold slices of the old entries.
 		l.entries, l.endOffsets = slices.Clone(l.entries[:count]), l.endOffsets[:count]
 	}
 	offset := l.getOffset(l.GetLastIndex())
@@ -125,12 +125,12 @@ func (l *Log) findIndexForSize(byteCount int) uint64 {
 }
 
 // makeRecord returns the disk record of the hard state and entries.
-func (l *Log) makeRecord(partitionID uint64, entries []*Entry) *logpb.LogRecord {
+func (l *Log) makeRecord(partitionID uint64, entries []Entry) *logpb.LogRecord {
 	record := &logpb.LogRecord{PartitionId: partitionID, Term: l.Term, Vote: l.Vote, Commit: l.Commit, Marked: l.HasLostData, Progress: l.Progress, RecoveryCount: &l.RecoveryCount}
 	record.DivergedGeneration = l.DivergedGeneration
 	record.IsUnconfirmedCopy, record.HasDroppedTail, record.CopyId = l.IsUnconfirmedCopy, l.HasDroppedTail, l.CopyID
 	if len(entries) > 0 {
-		record.FirstIndex, record.Entries = entries[0].GetIndex(), EncodeEntries(entries)
+		record.FirstIndex, record.Entries = entries[0].Index, EncodeEntries(entries)
 		record.PreviousTerm = l.GetTerm(record.FirstIndex - 1)
 	}
 	return record

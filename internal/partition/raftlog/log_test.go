@@ -9,16 +9,16 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
-func newEntries(firstIndex uint64, terms ...uint64) (entries []*Entry) {
+func newEntries(firstIndex uint64, terms ...uint64) (entries []Entry) {
 	for offset, term := range terms {
-		entries = append(entries, &Entry{Index: new(firstIndex + uint64(offset)), Term: new(term)})
+		entries = append(entries, Entry{Index: firstIndex + uint64(offset), Term: term})
 	}
 	return entries
 }
 
-func listTerms(entries []*Entry) (terms []uint64) {
+func listTerms(entries []Entry) (terms []uint64) {
 	for _, entry := range entries {
-		terms = append(terms, entry.GetTerm())
+		terms = append(terms, entry.Term)
 	}
 	return terms
 }

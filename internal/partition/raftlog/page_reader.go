@@ -26,12 +26,12 @@ type pageReader struct {
 type loadedPage struct {
 	logstore.Range
 	// entries is nil while the page is being read.
-	entries []*Entry
+	entries []Entry
 }
 
 // takeEntries returns about maxBytes of entries from firstIndex, which must be on the
 // disk. It returns nil if they are yet to be read.
-func (p *pageReader) takeEntries(firstIndex uint64, maxBytes int) []*Entry {
+func (p *pageReader) takeEntries(firstIndex uint64, maxBytes int) []Entry {
 	page := p.loadPage(p.retained.pages[p.retained.countPagesThrough(firstIndex-1)])
 	if page.entries == nil {
 		return nil

@@ -26,7 +26,7 @@ func (l *Log) GetRetainedTerm(index uint64) uint64 { return l.retained.getTerm(i
 
 // ReadEntries returns about maxBytes of entries from firstIndex, which must exceed
 // GetRetainedBase. If it must wait for the disk, it returns none, and calls Consumer.HandleRead later.
-func (l *Log) ReadEntries(firstIndex uint64, maxBytes int) []*Entry {
+func (l *Log) ReadEntries(firstIndex uint64, maxBytes int) []Entry {
 	if firstIndex <= l.baseIndex {
 		return l.retained.reader.takeEntries(firstIndex, maxBytes)
 	}
@@ -92,7 +92,7 @@ func (s *Store) startSave() {
 	callbacks := s.saver.callbacks
 	s.saver.callbacks = nil
 	var contents []logstore.Content
-	var entries [][]*Entry
+	var entries [][]Entry
 	logs := slices.Clone(s.logs.Members())
 	pageCounts := make([]int, len(logs))
 	for index, retained := range logs {

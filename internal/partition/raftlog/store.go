@@ -64,12 +64,12 @@ func (l *Log) Close() {
 }
 
 // WriteRecord queues a record of the hard state and of entries, which must be in the log.
-func (l *Log) WriteRecord(entries []*Entry) { l.queueRecord(entries, false) }
+func (l *Log) WriteRecord(entries []Entry) { l.queueRecord(entries, false) }
 
 // WriteReset queues a record of the hard state that makes replay ignore all earlier entries.
 func (l *Log) WriteReset() { l.queueRecord(nil, true) }
 
-func (l *Log) queueRecord(entries []*Entry, resetsLog bool) {
+func (l *Log) queueRecord(entries []Entry, resetsLog bool) {
 	record := l.makeRecord(l.retained.partitionID, entries)
 	record.ReplicatedIndex, record.ResetLog = l.ReplicatedIndex, resetsLog
 	l.syncCount, l.recordTickCount = l.store.writer.writeRecord(record), 0

@@ -1,8 +1,8 @@
 // Package replication sends a leader's log to the other replicas of its partition.
 //
-// Raft elects leaders, counts the acknowledgements and decides what is committed, but a leader
-// builds its own appends: Raft's flow control is per partition, and any answer to a heartbeat
-// makes it repeat entries. The package performs no I/O and is not safe for concurrent use. The
+// Package consensus counts the acknowledgements and decides what is committed. This one decides
+// what to send, with flow control per node, and repeats no entry in answer to a heartbeat.
+// It performs no I/O and is not safe for concurrent use. The
 // caller passes each answer to [Follower.HandleResponse], ends each turn with
 // [Follower.SendAppends], and calls [Follower.Tick] until that reports false.
 //

@@ -264,7 +264,7 @@ func (f *Follower) sendEntries(log LogBounds) {
 	f.window.cancelTicket(&f.ticket)
 }
 
-func (f *Follower) sendAppend(log LogBounds, entries []*raftlog.Entry) {
+func (f *Follower) sendAppend(log LogBounds, entries []raftlog.Entry) {
 	f.source.SendAppend(f.NodeID, f.nextIndex-1, entries)
 	f.nextIndex += uint64(len(entries))
 	f.sentCommitIndex, f.isProbeDue = min(log.CommitIndex, f.nextIndex-1), false

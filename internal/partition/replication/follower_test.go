@@ -72,15 +72,15 @@ func (s *testSource) GetRetainedTerm(index uint64) uint64 {
 	return 1 + index/10
 }
 
-func (s *testSource) ReadEntries(firstIndex uint64, maxBytes int) []*raftlog.Entry {
+func (s *testSource) ReadEntries(firstIndex uint64, maxBytes int) []raftlog.Entry {
 	if s.isReading {
 		return nil
 	}
-	entry := &raftlog.Entry{Data: make([]byte, testEntryBytes-raftlog.EntryOverheadBytes)}
-	return raftlog.LimitEntries(slices.Repeat([]*raftlog.Entry{entry}, int(s.log.LastIndex+1-firstIndex)), maxBytes)
+	entry := raftlog.Entry{Data: make([]byte, testEntryBytes-raftlog.EntryOverheadBytes)}
+	return raftlog.LimitEntries(slices.Repeat([]raftlog.Entry{entry}, int(s.log.LastIndex+1-firstIndex)), maxBytes)
 }
 
-func (s *testSource) SendAppend(_, previousIndex uint64, entries []*raftlog.Entry) {
+func (s *testSource) SendAppend(_, previousIndex uint64, entries []raftlog.Entry) {
 	s.appends = append(s.appends, testAppend{previousIndex, previousIndex + uint64(len(entries))})
 	s.sentEntryCount += len(entries)
 }

@@ -32,7 +32,7 @@ type LogReader interface {
 	// GetRetainedTerm returns 0 for an index before that base, or after the log.
 	GetRetainedTerm(index uint64) uint64
 	// ReadEntries returns about maxBytes of entries, or none while it waits for the disk.
-	ReadEntries(firstIndex uint64, maxBytes int) []*raftlog.Entry
+	ReadEntries(firstIndex uint64, maxBytes int) []raftlog.Entry
 }
 
 // Source decides which followers may be sent what, and carries the messages.
@@ -42,7 +42,7 @@ type Source interface {
 	// IsAwaited reports whether a quorum or a switch waits for a lagging follower.
 	IsAwaited(nodeID uint64) bool
 
-	SendAppend(nodeID, previousIndex uint64, entries []*raftlog.Entry)
+	SendAppend(nodeID, previousIndex uint64, entries []raftlog.Entry)
 	// SendHeartbeats reaches the followers for which Follower.NeedsHeartbeat holds.
 	SendHeartbeats()
 	OfferSnapshot(nodeID uint64) (isOffered bool)

@@ -57,9 +57,29 @@ var plantedScenarios = []struct {
 }
 
 var plantedBugs = []plantedBug{
+	{"an append behind an entry of another term", "partition/consensus/follower.go", []replacement{{
+		"if !g.hasEntry(message.index, message.logTerm) {",
+		"if message.index > g.getLastIndex() {",
+	}}},
+	{"a delayed append that truncates the log", "partition/consensus/follower.go", []replacement{{
+		"for len(entries) > 0 && g.hasEntry(entries[0].Index, entries[0].Term) {",
+		"for false {",
+	}}},
+	{"a follower that commits beyond the append", "partition/consensus/follower.go", []replacement{{
+		"g.commitThrough(min(message.commitIndex, matchIndex))",
+		"g.commitThrough(min(message.commitIndex, g.getLastIndex()))",
+	}}},
+	{"a commit without a quorum", "partition/consensus/leader.go", []replacement{{
+		"index := g.findQuorumValue(g.current.commitIndex, getMatchIndex)",
+		"index := max(g.findQuorumValue(g.current.commitIndex, getMatchIndex), g.GetMatchIndex(g.nodeID))",
+	}}},
+	{"a confirmation without a quorum", "partition/consensus/leader.go", []replacement{{
+		"if len(g.getMembers().Voters) == 1 {",
+		"if g.getOutput().ConfirmedRound = round; false {",
+	}}},
 	{"acknowledging before sync", "partition/ready.go", []replacement{{
-		"r.log.CallAfterSync(func() { r.deliverResponses(task) })",
-		"r.deliverResponses(task)",
+		"r.log.CallAfterSync(func() { r.deliverResponses(output) })",
+		"r.deliverResponses(output)",
 	}}},
 	{"dropping read locks from a handoff", "txn/exporter.go", []replacement{{
 		"Locks: exportLocks(c),",
