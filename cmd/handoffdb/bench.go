@@ -42,7 +42,7 @@ func init() {
 	}
 	command.AddCommand(newBenchPaymentsCommand(), newBenchStormCommand(), newBenchLargeTxnCommand(), newBenchDoubleSwitchCommand(),
 		newBenchFailoverCommand(), newBenchRollingUpgradeCommand(), newBenchHotAccountCommand(), newBenchHotKeyCommand(), newBenchOverloadCommand(),
-		newBenchRegionsCommand(), newBenchMergeCommand(), newBenchSplitKeysCommand())
+		newBenchHotRangeCommand(), newBenchRegionsCommand(), newBenchMergeCommand(), newBenchSplitKeysCommand())
 	rootCommand.AddCommand(command)
 }
 

@@ -58,7 +58,7 @@ func (a *Admin) RequestLeave(ctx context.Context, nodeID uint64) error {
 	return err
 }
 
-// GetLeaderReport is like GetNodeStatus, with only the partitions that the node leads.
+// GetLeaderReport is like GetNodeStatus, with the loads and only the partitions that the node leads.
 func (a *Admin) GetLeaderReport(ctx context.Context, nodeID uint64) (*api.NodeStatus, error) {
-	return a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{WithSizes: true, LeadersOnly: true})
+	return a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{WithSizes: true, LeadersOnly: true, WithLoad: true})
 }

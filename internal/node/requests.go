@@ -35,7 +35,11 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 	case *api.Request_GetRoutes:
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes), ExpiryBound: n.getExpiryBound()})
 	case *api.Request_GetNodeStatus:
-		respond := selectStatusPage(body.GetNodeStatus.GetMinPartitionId(), respond)
+		respond := n.addLoads(body.GetNodeStatus, selectStatusPage(body.GetNodeStatus.GetMinPartitionId(), respond))
+		if body.GetNodeStatus.GetLoadOnly() {
+			respond(&api.Response{NodeStatus: &api.NodeStatus{Node: n.directory.GetNode(n.id)}})
+			return
+		}
 		n.loop.Post(func() { n.respondWithStatus(body.GetNodeStatus, n.addDiagnostics(body.GetNodeStatus, respond)) })
 	case *api.Request_Bootstrap:
 		respond(&api.Response{BootstrapState: &api.BootstrapState{NodeId: n.id, Record: n.GetClusterRecord()}})

@@ -5,6 +5,7 @@
 //	claims        the key ranges that the replicas occupy in the engine
 //	consensus     Raft and its elections
 //	handoff       planned switches
+//	loadsample    the partitions and keys that cause a loop's load
 //	membership    the next change of a partition's voters and learners
 //	prefetch      disk reads that must not block a loop
 //	proposal      a leader's unapplied entries and their batching

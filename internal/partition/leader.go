@@ -182,6 +182,7 @@ func (l *leader) execute(c *call) {
 		if !l.worker.permits.AdmitRequest(c.request, c.client) {
 			l.manager.Refuse(c)
 		} else {
+			l.sampleRequest(c.request)
 			l.manager.Handle(c)
 		}
 	}

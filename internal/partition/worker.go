@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
+	"github.com/handoffdb/handoffdb/internal/partition/loadsample"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/prefetch"
 	"github.com/handoffdb/handoffdb/internal/partition/proposal"
@@ -81,6 +82,7 @@ type worker struct {
 	commitDecoder  logpb.CommitDecoder
 	snapshots      *raftsnapshot.Service
 	prefetcher     *prefetch.Prefetcher
+	loadSampler    loadsample.Sampler
 
 	// pollPacer spaces the repeated polls of followers.
 	pollPacer pacing.Pacer

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -68,6 +70,8 @@ type controller struct {
 	// While the membership equals quietMembership, the next observation is at quietDeadline.
 	quietMembership *api.Membership
 	quietDeadline   time.Duration
+	// samplingIDs are the nodes whose saturation ends that pause.
+	samplingIDs []uint64
 }
 
 func (c *controller) runWhileActive(ctx context.Context) {
@@ -90,7 +94,7 @@ func (c *controller) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if platform.FromContext(ctx).GetMonotonicTime() < c.quietDeadline && proto.Equal(membership, c.quietMembership) {
+	if platform.FromContext(ctx).GetMonotonicTime() < c.quietDeadline && proto.Equal(membership, c.quietMembership) && !c.hasSaturatedNode(ctx) {
 		return nil
 	}
 	observed, err := observeCluster(ctx, c.cluster, membership)
@@ -117,8 +121,19 @@ func (c *controller) runRound(ctx context.Context) error {
 	return c.announceRemovals(ctx, observed)
 }
 
+// hasSaturatedNode costs the nodes nothing per replica, unlike an observation.
+func (c *controller) hasSaturatedNode(ctx context.Context) bool {
+	reports := collectReports(ctx, c.samplingIDs, func(ctx context.Context, nodeID uint64) (*api.NodeStatus, error) {
+		return c.cluster.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{WithLoad: true, LoadOnly: true, LeadersOnly: true})
+	})
+	return slices.ContainsFunc(c.samplingIDs, func(id uint64) bool { return hasSaturatedLoop(reports[id]) })
+}
+
 func (c *controller) pauseObservations(observed observation) {
 	c.quietMembership, c.quietDeadline = observed.membership, observed.time+quietIntervalCount*c.Settings.Interval
+	c.samplingIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(observed.reports)), func(id uint64) bool {
+		return len(observed.reports[id].LoopLoads) == 0 || !c.Settings.respondsToLoad()
+	})
 }
 
 // executeActions only logs a failure, since the next round plans anew.
@@ -127,14 +142,11 @@ func (c *controller) executeActions(ctx context.Context, actions []Action, obser
 		return c.executeAction(ctx, actions[index], observed)
 	})
 	for index, action := range actions {
-		if errs[index] == nil {
+		if c.tracker.recordResult(action, errs[index], platform.FromContext(ctx).GetMonotonicTime()); errs[index] == nil {
 			c.Logger.Info("placement action", "action", action)
 			continue
 		}
 		c.Logger.Warn("placement action failed", "action", action, "error", errs[index])
-		if action.Kind == ActionSplit {
-			c.tracker.splitFailureTimes[action.PartitionID] = observed.time
-		}
 		// A sole founder refuses until the operator restarts it.
 		if action.Kind == ActionAddReplica {
 			c.pauseObservations(observed)
@@ -151,10 +163,7 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 	case ActionTransferLeader:
 		_, err = c.cluster.TransferLeader(ctx, action.PartitionID, action.ToID)
 	case ActionSplit:
-		var key []byte
-		if key, err = c.cluster.FindSplitKey(ctx, action.PartitionID, action.FromID); err == nil {
-			_, err = c.cluster.SplitPartition(ctx, key)
-		}
+		err = c.splitPartition(ctx, action)
 	case ActionAnnounceFormat:
 		err = c.announceFormat(ctx, action.ToID, action.FormatVersion, observed)
 	case ActionAnnouncePolicy:
@@ -170,6 +179,24 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 		err = c.raiseFormat(ctx, action.FormatVersion, observed)
 	}
 	return err
+}
+
+func (c *controller) splitPartition(ctx context.Context, action Action) (err error) {
+	key := []byte(action.SplitKey)
+	if len(key) == 0 {
+		if key, err = c.cluster.FindSplitKey(ctx, action.PartitionID, action.FromID); err != nil {
+			return err
+		}
+	}
+	child, err := c.cluster.SplitPartition(ctx, key)
+	if err != nil || action.ToID == 0 || action.ToID == child.LeaderId {
+		return err
+	}
+	// The split has succeeded, and a later round can repeat the transfer.
+	if _, err := c.cluster.TransferLeader(ctx, child.Partition.Id, action.ToID); err != nil {
+		c.Logger.Warn("placement transfer after a split failed", "partition", child.Partition.Id, "to", action.ToID, "error", err)
+	}
+	return nil
 }
 
 // removeNode lets a live node confirm that it is empty. That cannot be undone, so it first

@@ -18,6 +18,8 @@ const (
 	// maxRelieverLoad is the load, as a fraction of the mean, below which a node takes leaders
 	// from a saturated one at once. A node that has returned from a failure has none.
 	maxRelieverLoad = 0.75
+	// minRelievingShare is the least load of such a leader, as a fraction of the mean on its node.
+	minRelievingShare = 0.1
 )
 
 func (p *partition) getLoad() float64 { return idleLoad + p.CommitRate }
@@ -59,11 +61,15 @@ func (p *partition) acceptsLeader(n *node) bool {
 	return n.isEligible() && !n.IsDegraded && !slices.ContainsFunc(n.UnreachableIDs, p.HasReplica)
 }
 
-// canRelieve reports whether calls wait at from that to could serve. Such a transfer waits neither
+// canRelieve reports whether calls wait at the leader of part that to could serve. Such a transfer waits neither
 // for BalanceAfter, unless an operator has raised that, nor for the third replica, which a saturated
 // leader is slow to bring up to date.
-func (p *planner) canRelieve(from, to *node, meanLoad float64) bool {
-	return from.IsSaturated && !to.IsSaturated && to.weighLoad(to.leaderLoad) < maxRelieverLoad*meanLoad && p.BalanceAfter <= DefaultSettings().BalanceAfter
+func (p *planner) canRelieve(part *partition, to *node, meanLoad float64) bool {
+	from := part.leader
+	// An idle partition relieves nothing, and one with most of the load only moves the saturation.
+	isSuitable := part.getLoad() >= minRelievingShare*from.leaderLoad/float64(len(from.led)) && 2*part.RequestRate <= from.getRequestRate()
+	return isSuitable && from.IsSaturated && !to.IsSaturated && !from.HasStaleLoad && !to.HasStaleLoad &&
+		to.weighLoad(to.leaderLoad) < maxRelieverLoad*meanLoad && p.respondsToLoad()
 }
 
 // planTransfer adds the transfer that evens the loads most, if any exceeds leaderTolerance.
@@ -80,7 +86,7 @@ func (p *planner) planTransfer(from *node, meanLoad float64) (isPlanned bool) {
 		}
 		isSettled := part.isSettled()
 		for _, to := range part.replicas {
-			if to.leaderRank != from.leaderRank || !isSettled && (part.isCatchingUp(to.ID) || !p.canRelieve(from, to, meanLoad)) {
+			if to.leaderRank != from.leaderRank || !isSettled && (part.isCatchingUp(to.ID) || !p.canRelieve(part, to, meanLoad)) {
 				continue
 			}
 			surplus := from.weighLoad(from.leaderLoad-part.getLoad()/2) - to.weighLoad(to.leaderLoad+part.getLoad()/2)
@@ -92,7 +98,10 @@ func (p *planner) planTransfer(from *node, meanLoad float64) (isPlanned bool) {
 	if selected == nil {
 		return false
 	}
-	p.addAction(Action{Kind: ActionTransferLeader, PartitionID: selected.Id, FromID: from.ID, ToID: target.ID, IsBalancing: !p.canRelieve(from, target, meanLoad)})
+	p.addAction(Action{
+		Kind: ActionTransferLeader, PartitionID: selected.Id, FromID: from.ID, ToID: target.ID,
+		IsBalancing: !p.canRelieve(selected, target, meanLoad), ShiftsLoad: selected.RequestRate > 0,
+	})
 	selected.hasAction = true
 	from.leaderLoad, target.leaderLoad = from.leaderLoad-selected.getLoad(), target.leaderLoad+selected.getLoad()
 	from.transferCount++

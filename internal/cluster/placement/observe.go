@@ -14,19 +14,30 @@ const reportTimeout = 2 * time.Second
 
 // observeCluster asks every member for the partitions that it leads.
 func observeCluster(ctx context.Context, cluster *admin.Admin, membership *api.Membership) (observed observation, err error) {
-	observed = observation{time: platform.FromContext(ctx).GetMonotonicTime(), membership: membership, reports: map[uint64]*api.NodeStatus{}}
+	observed = observation{time: platform.FromContext(ctx).GetMonotonicTime(), membership: membership}
 	if observed.nodes, err = cluster.ListNodes(ctx); err != nil {
 		return observed, err
 	}
-	reports := make([]*api.NodeStatus, len(observed.nodes))
-	errs := platform.RunTasks(ctx, reportTimeout, observed.nodes, func(ctx context.Context, index int) (err error) {
-		reports[index], err = cluster.GetLeaderReport(ctx, observed.nodes[index].Id)
+	var nodeIDs []uint64
+	for _, node := range observed.nodes {
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	observed.reports = collectReports(ctx, nodeIDs, cluster.GetLeaderReport)
+	return observed, ctx.Err()
+}
+
+// collectReports returns the answers to query by node ID.
+func collectReports(ctx context.Context, nodeIDs []uint64, query func(context.Context, uint64) (*api.NodeStatus, error)) map[uint64]*api.NodeStatus {
+	reports := make([]*api.NodeStatus, len(nodeIDs))
+	errs := platform.RunTasks(ctx, reportTimeout, nodeIDs, func(ctx context.Context, index int) (err error) {
+		reports[index], err = query(ctx, nodeIDs[index])
 		return err
 	})
-	for index, node := range observed.nodes {
+	reportsByID := map[uint64]*api.NodeStatus{}
+	for index, id := range nodeIDs {
 		if errs[index] == nil {
-			observed.reports[node.Id] = reports[index]
+			reportsByID[id] = reports[index]
 		}
 	}
-	return observed, ctx.Err()
+	return reportsByID
 }

@@ -16,8 +16,6 @@ const (
 	penaltyGain = 2
 	// maxPenalty leaves a node about half of the mean load.
 	maxPenalty = 1
-	// minSaturation is the share of one loop's time without a free permit that makes a node saturated.
-	minSaturation = 0.5
 )
 
 // overload is what a node's refusals of requests and its permits say about its capacity.
@@ -63,9 +61,9 @@ func (t *tracker) recordRefusals(nodeID uint64, report *api.NodeStatus, now time
 		history = &overload{}
 		t.overloads[nodeID] = history
 	} else if elapsed := now - history.time; elapsed > 0 && shedCount >= history.shedCount {
-		history.shedRate = smoothRate(history.shedRate, shedCount-history.shedCount, elapsed)
+		history.shedRate += getSmoothingWeight(elapsed) * (float64(shedCount-history.shedCount)/elapsed.Seconds() - history.shedRate)
 		history.penalty *= math.Exp(-elapsed.Seconds() / penaltyTimeConstant.Seconds())
-		history.isSaturated = (saturatedTime - history.saturatedTime).Seconds() >= minSaturation*elapsed.Seconds()
+		history.isSaturated = (saturatedTime - history.saturatedTime).Seconds() >= api.MinSaturation*elapsed.Seconds()
 	} else {
 		history.isSaturated = false
 	}

@@ -22,6 +22,7 @@ func Plan(state State, settings Settings) []Action {
 	p.planRepairs()
 	p.planGrowth()
 	p.planShrinkage()
+	p.planHotPartitions()
 	p.planSplits()
 	p.planReplicaBalance()
 	p.planLeaderBalance()

@@ -8,6 +8,7 @@
 package placement
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -53,6 +54,16 @@ type State struct {
 	FormatVersion uint32
 	// Policy is the newest that is committed or that a node knows, or nil.
 	Policy *api.ClusterPolicy
+	// LoadSplitBudget is the number of partitions that may be split for their load.
+	LoadSplitBudget int
+}
+
+// findPartition returns nil if the partition has no leader.
+func (s *State) findPartition(id uint64) *Partition {
+	if index, found := slices.BinarySearchFunc(s.Partitions, id, func(p Partition, id uint64) int { return cmp.Compare(p.Id, id) }); found {
+		return &s.Partitions[index]
+	}
+	return nil
 }
 
 // isQuiet reports whether all members are up and no change is in progress.
@@ -86,6 +97,18 @@ type Node struct {
 	FormatVersion    uint32
 	// LacksPolicy is set if the node's policy is older than State.Policy.
 	LacksPolicy bool
+	// Loops is empty for a build that does not sample its requests.
+	Loops []Loop
+	// HasStaleLoad is set while Loops may not show the result of an action with ShiftsLoad.
+	HasStaleLoad bool
+}
+
+// Loop is the load of one of a node's event loops during the last seconds.
+type Loop struct {
+	// RequestRate counts the requests per second that its leaders execute.
+	RequestRate float64
+	// IsOverloaded is set once IsSaturated has been for minOverloadDuration.
+	IsSaturated, IsOverloaded bool
 }
 
 func (n *Node) isActive() bool { return n.State == api.MemberState_MEMBER_STATE_ACTIVE }
@@ -112,8 +135,12 @@ type Partition struct {
 	RowBytes   uint64
 	// IsPinned is set during TransferCooldown.
 	IsPinned bool
-	// HasFailedSplit is set for a while after a split failed.
-	HasFailedSplit bool
+	// RequestRate is the partition's part of Loop.RequestRate, or 0 if that part is small.
+	RequestRate float64
+	// LoadSplitKey divides those requests, unless it is empty.
+	LoadSplitKey string
+	// HasFailedSplit is set for a while after a split failed, and HasFailedLoadSplit for a shorter one.
+	HasFailedSplit, HasFailedLoadSplit bool
 }
 
 func (p *Partition) hasCaughtUp() bool { return len(p.Learners) == 0 && len(p.LaggingVoters) == 0 }
@@ -132,7 +159,7 @@ const (
 	ActionMoveReplica    ActionKind = "move_replica"    // PartitionID, FromID, ToID
 	ActionRemoveReplica  ActionKind = "remove_replica"  // PartitionID, FromID
 	ActionTransferLeader ActionKind = "transfer_leader" // PartitionID, FromID, ToID
-	ActionSplit          ActionKind = "split"           // PartitionID, and its leader FromID
+	ActionSplit          ActionKind = "split"           // PartitionID, its leader FromID, and for its load SplitKey and the new leader ToID
 	ActionRemoveNode     ActionKind = "remove_node"     // FromID
 	ActionRaiseFormat    ActionKind = "raise_format"    // FormatVersion
 	ActionAnnounceFormat ActionKind = "announce_format" // ToID, FormatVersion
@@ -147,6 +174,10 @@ type Action struct {
 	FormatVersion             uint32
 	// IsBalancing marks an action that waits until its cause has lasted for BalanceAfter.
 	IsBalancing bool
+	// SplitKey is empty for a split by size.
+	SplitKey string
+	// ShiftsLoad marks the transfer or split of a partition with a RequestRate.
+	ShiftsLoad bool
 }
 
 // LogValue implements slog.LogValuer, with the fields that the action uses.

@@ -46,6 +46,7 @@ type tracker struct {
 	conditionTimes map[condition]time.Duration
 	rates          map[uint64]commitRate
 	overloads      map[uint64]*overload
+	loads          loadTracker
 	// imbalanceTimes holds since when each imbalance has been in every plan.
 	imbalanceTimes map[imbalance]time.Duration
 	// splitFailureTimes holds the failures within splitRetryInterval, by partition ID.
@@ -68,9 +69,10 @@ const (
 )
 
 type commitRate struct {
-	leaderID, commitCount uint64
-	time                  time.Duration
-	perSecond             float64
+	leaderID, rangeGeneration, commitCount uint64
+	// The rate covers the time since startTime, which follows the partition's last split.
+	startTime, time time.Duration
+	perSecond       float64
 }
 
 // imbalance is a node with too many, or too few, leaders or replicas.
@@ -83,7 +85,7 @@ type imbalance struct {
 func newTracker(settings Settings) *tracker {
 	return &tracker{
 		Settings: settings, rates: map[uint64]commitRate{},
-		overloads: map[uint64]*overload{}, splitFailureTimes: map[uint64]time.Duration{},
+		overloads: map[uint64]*overload{}, splitFailureTimes: map[uint64]time.Duration{}, loads: loadTracker{shiftTimes: map[uint64]time.Duration{}},
 	}
 }
 
@@ -131,11 +133,12 @@ func (t *tracker) buildState(observed observation) State {
 	})
 	leaders = slices.CompactFunc(leaders, func(a, b *api.ReplicaStatus) bool { return a.Route.Partition.Id == b.Route.Partition.Id })
 	for _, leader := range leaders {
-		_, hasFailedSplit := t.splitFailureTimes[leader.Route.Partition.Id]
+		failureTime, hasFailedSplit := t.splitFailureTimes[leader.Route.Partition.Id]
 		partition := Partition{
 			Descriptor: leader.Route.Partition, LeaderID: leader.Route.LeaderId, LaggingVoters: leader.LaggingVoters, RowBytes: leader.RowBytes,
 			CommitRate: t.updateRate(leader, observed.time), HasFailedSplit: hasFailedSplit, BlockedIDs: blockedIDsByPartitionID[leader.Route.Partition.Id],
-			IsPinned: leader.TransferAgeMs != nil && *leader.TransferAgeMs < uint64(t.TransferCooldown.Milliseconds()),
+			HasFailedLoadSplit: hasFailedSplit && observed.time-failureTime < loadSplitRetryInterval,
+			IsPinned:           leader.TransferAgeMs != nil && *leader.TransferAgeMs < uint64(t.TransferCooldown.Milliseconds()),
 		}
 		for _, lag := range leader.FollowerLags {
 			if lag.Unreachable {
@@ -150,6 +153,7 @@ func (t *tracker) buildState(observed observation) State {
 		state.Partitions = append(state.Partitions, partition)
 	}
 	t.updatePenalties(&state, observed)
+	t.loads.addLoads(&state, observed)
 	state.IsComplete = isComplete(state.Partitions)
 	return state
 }
@@ -165,19 +169,32 @@ func continueTimer[Key comparable](previous, current map[Key]time.Duration, key 
 }
 
 func (t *tracker) updateRate(leader *api.ReplicaStatus, now time.Duration) float64 {
-	id := leader.Route.Partition.Id
-	rate := t.rates[id]
-	if elapsed := now - rate.time; rate.leaderID == leader.Route.LeaderId && leader.CommitCount >= rate.commitCount && elapsed > 0 {
-		rate.perSecond = smoothRate(rate.perSecond, leader.CommitCount-rate.commitCount, elapsed)
+	partition := leader.Route.Partition
+	rate := t.rates[partition.Id]
+	if elapsed := now - rate.time; rate.rangeGeneration != partition.RangeGeneration {
+		rate.startTime, rate.perSecond = now, rate.perSecond/2
+	} else if rate.leaderID == leader.Route.LeaderId && leader.CommitCount >= rate.commitCount && elapsed > 0 {
+		// Until the history is as long as loadTimeConstant, the rate is its mean.
+		weight := max(getSmoothingWeight(elapsed), elapsed.Seconds()/(now-rate.startTime).Seconds())
+		rate.perSecond += weight * (float64(leader.CommitCount-rate.commitCount)/elapsed.Seconds() - rate.perSecond)
 	}
-	t.rates[id] = commitRate{leader.Route.LeaderId, leader.CommitCount, now, rate.perSecond}
+	t.rates[partition.Id] = commitRate{leader.Route.LeaderId, partition.RangeGeneration, leader.CommitCount, rate.startTime, now, rate.perSecond}
 	return rate.perSecond
 }
 
-// smoothRate returns perSecond after count further events in elapsed.
-func smoothRate(perSecond float64, count uint64, elapsed time.Duration) float64 {
-	weight := 1 - math.Exp(-elapsed.Seconds()/loadTimeConstant.Seconds())
-	return perSecond + weight*(float64(count)/elapsed.Seconds()-perSecond)
+// getSmoothingWeight returns the weight of a rate that was measured over elapsed.
+func getSmoothingWeight(elapsed time.Duration) float64 {
+	return 1 - math.Exp(-elapsed.Seconds()/loadTimeConstant.Seconds())
+}
+
+// recordResult takes an action that has ended at now.
+func (t *tracker) recordResult(action Action, err error, now time.Duration) {
+	if action.Kind == ActionSplit && err != nil {
+		t.splitFailureTimes[action.PartitionID] = now
+	}
+	if action.ShiftsLoad {
+		t.loads.recordShift(action, err == nil, now)
+	}
 }
 
 // isComplete reports whether partitions, which are in ID order, cover the key

@@ -23,7 +23,7 @@ type arrivalSeries struct {
 	periods   []arrivalCounts
 }
 
-type arrivalCounts struct{ total, slow, failed atomic.Int64 }
+type arrivalCounts struct{ total, slow, failed, goodput atomic.Int64 }
 
 func newArrivalSeries(startTime time.Time, duration time.Duration) *arrivalSeries {
 	return &arrivalSeries{startTime, make([]arrivalCounts, duration/arrivalPeriod)}
@@ -40,6 +40,23 @@ func (s *arrivalSeries) recordSample(sample workload.Sample) {
 	} else if sample.Latency > recoveredLatency {
 		counts.slow.Add(1)
 	}
+	if sample.Err == nil && sample.Latency <= goodputDeadline {
+		counts.goodput.Add(1)
+	}
+}
+
+// listGoodputShares returns the share of each second's arrivals that were goodput. All payments
+// must have ended.
+func (s *arrivalSeries) listGoodputShares() (shares []float64) {
+	const periodCount = int(time.Second / arrivalPeriod)
+	for first := 0; first+periodCount <= len(s.periods); first += periodCount {
+		var total, goodput int64
+		for index := first; index < first+periodCount; index++ {
+			total, goodput = total+s.periods[index].total.Load(), goodput+s.periods[index].goodput.Load()
+		}
+		shares = append(shares, roundFigure(float64(goodput)/float64(max(total, 1))))
+	}
+	return shares
 }
 
 // findRecoveryTime returns the start of the first window that has recovered. All payments

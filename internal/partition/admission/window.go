@@ -106,7 +106,8 @@ func (w *Window) getFreeCount() int {
 func (w *Window) IsOverloaded(request *api.Request) bool {
 	freeCount := w.getFreeCount()
 	isFull := freeCount <= -burstFactor*w.minSize || freeCount <= 0 && len(w.requests) > 0 && request.Permit == api.Permit_PERMIT_UNSPECIFIED
-	return isFull && request.IsUngranted()
+	// The controller needs the metadata partition to end an overload, or to replace a dead node.
+	return isFull && request.IsUngranted() && request.PartitionId != api.MetadataPartitionID
 }
 
 // AdmitRequest reports whether a leader may execute request. client is nil for the request of

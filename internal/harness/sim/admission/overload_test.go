@@ -24,6 +24,8 @@ const (
 type paymentKind struct {
 	name                        string
 	isOneShot, isCrossPartition bool
+	// isAddition replaces the payment by an Add to the payee.
+	isAddition bool
 }
 
 var paymentKinds = []paymentKind{
@@ -41,6 +43,8 @@ type overloadScript struct {
 	clients                []*client.Client
 	issuedCount, openCount int
 	samples                []paymentSample
+	// drawKeys, if not nil, replaces the keys of kind.
+	drawKeys keyPattern
 }
 
 type paymentSample struct {
@@ -54,8 +58,12 @@ func runOverloadScript(t *testing.T, kind paymentKind, clientCount int, body fun
 }
 
 func runConfiguredOverloadScript(t *testing.T, config sim.ClusterConfig, kind paymentKind, clientCount int, body func(*overloadScript)) {
+	runOverloadSeed(t, *sim.FirstSeed, config, kind, clientCount, body)
+}
+
+func runOverloadSeed(t *testing.T, seed uint64, config sim.ClusterConfig, kind paymentKind, clientCount int, body func(*overloadScript)) {
 	config.Settings.MinPermitCount = 16
-	actual := sim.RunScenario(*sim.FirstSeed, sim.GetTraceWriter(), func(c *sim.Cluster) {
+	actual := sim.RunScenario(seed, sim.GetTraceWriter(), func(c *sim.Cluster) {
 		c.StartNodes(config)
 		s := &overloadScript{Script: &sim.Script{Cluster: c, Store: c.Control.ConnectClient(c.GetClientConfig()), Admin: c.Control.ConnectAdmin()}, kind: kind}
 		s.TransferLeader(1, 1)
@@ -77,7 +85,7 @@ func runConfiguredOverloadScript(t *testing.T, config sim.ClusterConfig, kind pa
 		body(s)
 	})
 	if actual.Failure != nil {
-		t.Fatalf("seed %d failed %v", *sim.FirstSeed, actual.Failure)
+		t.Fatalf("seed %d failed %v", seed, actual.Failure)
 	}
 }
 
@@ -92,6 +100,9 @@ func (s *overloadScript) startPayment(timeout time.Duration, done func()) {
 	if s.kind.isCrossPartition {
 		payee[0] = prefixes[1-number%2][0]
 	}
+	if s.drawKeys != nil {
+		payer, payee = s.drawKeys(s.Random, number)
+	}
 	s.clientHosts[index].Go(func() {
 		err := s.executePayment(s.clientHosts[index].NewTimeoutContext(timeout), s.clients[index], payer, payee)
 		s.samples = append(s.samples, paymentSample{arrivalTime, s.Now, err})
@@ -102,6 +113,9 @@ func (s *overloadScript) startPayment(timeout time.Duration, done func()) {
 }
 
 func (s *overloadScript) executePayment(ctx context.Context, store *client.Client, payer, payee []byte) error {
+	if s.kind.isAddition {
+		return store.Apply(ctx, client.Add(payee, 1))
+	}
 	return store.Run(ctx, func(txn *client.Txn) error {
 		if !s.kind.isOneShot {
 			if _, err := txn.GetManyForUpdate(ctx, payer, payee); err != nil {

@@ -1,0 +1,114 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxRelievedShare is the share of a saturated loop's rate that a transfer may leave on its target.
+	maxRelievedShare = 0.85
+	// maxSpareShare is the share of a saturated loop's rate up to which another loop has spare capacity.
+	maxSpareShare = 0.75
+	// minSplitShare is the share of its loop's rate below which a partition is not split.
+	minSplitShare = 0.25
+	// A partition is split only with minSplitFactor times the mean rate, so an even load causes no split.
+	// The mean counts at least minPartitionCount partitions.
+	minSplitFactor, minPartitionCount = 2, 16
+)
+
+// respondsToLoad is false if an operator has turned balancing off.
+func (s Settings) respondsToLoad() bool { return s.BalanceAfter <= DefaultSettings().BalanceAfter }
+
+// getLoop returns the loop of n that runs partitionID, or nil if n reports none.
+func (n *node) getLoop(partitionID uint64) *Loop {
+	if len(n.Loops) == 0 {
+		return nil
+	}
+	return &n.Loops[partitionID%uint64(len(n.Loops))]
+}
+
+func (n *node) getRequestRate() (rate float64) {
+	for _, loop := range n.Loops {
+		rate += loop.RequestRate
+	}
+	return rate
+}
+
+// getMeanLoopRate requires that n reports its loops.
+func (n *node) getMeanLoopRate() float64 { return n.getRequestRate() / float64(len(n.Loops)) }
+
+// planHotPartitions relieves the overloaded loops whose load comes from a few partitions. It
+// prefers a transfer to a split, which cannot be undone. A node takes part in one action, and
+// then in none until its sample shows the result.
+func (p *planner) planHotPartitions() {
+	var hot []*partition
+	for _, part := range p.partitions {
+		if part.RequestRate > 0 && part.leader.getLoop(part.Id).IsOverloaded && part.isSettled() && p.respondsToLoad() {
+			hot = append(hot, part)
+		}
+	}
+	slices.SortStableFunc(hot, func(a, b *partition) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
+	for _, part := range hot {
+		p.planHotTransfer(part)
+	}
+	meanRate := 0.0
+	for _, n := range p.nodes {
+		meanRate += n.getRequestRate() / float64(max(len(p.partitions)-1, minPartitionCount))
+	}
+	splitBudget := p.state.LoadSplitBudget
+	for _, part := range hot {
+		if splitBudget > 0 && part.RequestRate >= minSplitFactor*meanRate && p.planHotSplit(part) {
+			splitBudget--
+		}
+	}
+}
+
+// listRelievers returns the nodes that could lead part, its leader included, and whose load is known.
+func (p *partition) listRelievers() []*node {
+	return slices.DeleteFunc(slices.Clone(p.replicas), func(n *node) bool {
+		return len(n.Loops) == 0 || n.HasStaleLoad || n != p.leader && (n.leaderRank > p.leader.leaderRank || !p.acceptsLeader(n))
+	})
+}
+
+func (p *planner) planHotTransfer(part *partition) {
+	if part.IsPinned || part.leader.HasStaleLoad {
+		return
+	}
+	var target *node
+	minRate := maxRelievedShare*part.leader.getLoop(part.Id).RequestRate - part.RequestRate
+	for _, to := range part.listRelievers() {
+		if loop := to.getLoop(part.Id); !loop.IsSaturated && loop.RequestRate < minRate {
+			target, minRate = to, loop.RequestRate
+		}
+	}
+	if target != nil {
+		p.addLoadAction(part, target, Action{Kind: ActionTransferLeader})
+	}
+}
+
+// planHotSplit gives the new partition to the least loaded node. Its ID, and so its loop, is not known yet.
+func (p *planner) planHotSplit(part *partition) (isPlanned bool) {
+	from, loopRate := part.leader, part.leader.getLoop(part.Id).RequestRate
+	if part.LoadSplitKey == "" || part.HasFailedLoadSplit || from.HasStaleLoad || part.RequestRate < minSplitShare*loopRate {
+		return false
+	}
+	relievers := slices.DeleteFunc(part.listRelievers(), func(n *node) bool {
+		return !slices.ContainsFunc(n.Loops, func(loop Loop) bool { return !loop.IsSaturated && loop.RequestRate <= maxSpareShare*loopRate })
+	})
+	if len(relievers) == 0 {
+		return false
+	}
+	target := slices.MinFunc(relievers, func(a, b *node) int { return cmp.Compare(a.getMeanLoopRate(), b.getMeanLoopRate()) })
+	if childRate := part.RequestRate / 2 / float64(len(target.Loops)); target.getMeanLoopRate()+childRate > from.getMeanLoopRate() {
+		target = from
+	}
+	p.addLoadAction(part, target, Action{Kind: ActionSplit, SplitKey: part.LoadSplitKey})
+	return true
+}
+
+func (p *planner) addLoadAction(part *partition, target *node, action Action) {
+	action.PartitionID, action.FromID, action.ToID, action.ShiftsLoad = part.Id, part.LeaderID, target.ID, true
+	p.addAction(action)
+	part.hasAction, part.leader.HasStaleLoad, target.HasStaleLoad = true, true, true
+}
