@@ -9,6 +9,7 @@
  * REDUNDANCY:   an entry is committed only on two nodes that are voters after it.
  * AVAILABILITY: once nodes 0 and 1 know of the promotion, either can be elected by node 2
  *               alone, unless node 2 has the longer log and knows that it may campaign.
+ * ELECTABLE:    once nodes 0 and 1 know of the demotion, the log of node 2 does not block their election.
  * ONE_MARK:     a marked learner is not promoted.
  *
  * Macros named BUG_* plant one bug each.
@@ -26,6 +27,7 @@ typedef Replica {
 	byte last;
 	byte commit;
 	byte floor;
+	byte third_floor; /* entries after the pending demotion, which only node 2 has reported */
 	bit is_marked;
 	bit is_recovering
 }
@@ -42,12 +44,13 @@ byte value;
 #define is_voter(n, commit) (n != 2 || !has_two_voters(commit))
 #define is_running(n) (!replica[n].is_recovering)
 #define is_departing(n, k) (n == 2 && replica[k].last >= DEMOTION && replica[k].commit < DEMOTION)
-#define accepts_log(n, k) (is_running(n) && replica[k].last >= replica[n].last && replica[k].last >= replica[n].floor)
+#define reaches_floor(index, n) (index >= replica[n].floor && index >= replica[n].third_floor)
+#define accepts_log(n, k) (is_running(n) && replica[k].last >= replica[n].last && reaches_floor(replica[k].last, n))
 /* A voter answers a candidate whatever its own configuration says. */
 #define has_vote(n, k) (accepts_log(n, k) && is_voter(n, replica[k].commit) && !is_departing(n, k))
 #define can_campaign(n) (accepts_log(n, n) && is_voter(n, replica[n].commit))
 #define can_replace(n) (can_campaign(n) && has_vote(2, n) || can_campaign(2) && has_vote(n, 2))
-#define is_intact(n) (is_running(n) && replica[n].last >= replica[n].floor && !replica[n].is_marked)
+#define is_intact(n) (is_running(n) && reaches_floor(replica[n].last, n) && !replica[n].is_marked)
 
 #ifdef BUG_DEPARTING_VOTER_COUNTED
 #define is_counted(n) is_voter(n, replica[leader].commit)
@@ -72,9 +75,16 @@ inline set_leader(next) {
 	match[0] = 0; match[1] = 0; match[2] = 0
 }
 
+inline drop_demoted_floor() {
+	skip;
+#ifndef BUG_DEMOTED_FLOOR_KEPT
+	if :: self.commit >= DEMOTION -> self.third_floor = 0 :: else fi
+#endif
+}
+
 inline restart() {
 	self.is_recovering = 1;
-	self.floor = 0;
+	self.floor = 0; self.third_floor = 0;
 	if :: leader == n || match[n] > self.last -> set_leader(NOBODY) :: else fi
 }
 
@@ -85,7 +95,11 @@ inline finish_recovery() {
 #ifndef BUG_PENDING_VOTER_NOT_ASKED
 	if :: value < DEMOTION || self.floor >= PROMOTION -> value = get_max(value, replica[2].commit) :: else fi;
 #endif
-	if :: is_voter(2, value) -> self.floor = get_max(self.floor, replica[2].last) :: else fi;
+	if
+	:: is_voter(2, value) && replica[2].last > self.floor ->
+		if :: n != 2 && value < DEMOTION && replica[2].last > DEMOTION -> self.third_floor = replica[2].last :: else -> self.floor = replica[2].last fi
+	:: else
+	fi;
 	self.is_recovering = 0;
 	value = 0
 }
@@ -105,10 +119,11 @@ end:
 		if :: self.commit == self.last && self.commit > 0 -> self.commit-- :: skip fi;
 		restart();
 		/* The damaged replica's probes lower the others' floors, at worst to nothing. */
-		replica[0].floor = 0; replica[1].floor = 0; replica[2].floor = 0
+		replica[0].floor = 0; replica[1].floor = 0; replica[2].floor = 0;
+		replica[0].third_floor = 0; replica[1].third_floor = 0
 	}
 	:: d_step { self.is_recovering -> finish_recovery() }
-	:: d_step { is_running(n) && self.is_marked && self.commit >= self.floor -> self.is_marked = 0 }
+	:: d_step { is_running(n) && self.is_marked && reaches_floor(self.commit, n) -> self.is_marked = 0 }
 	:: d_step { damaged == n && is_intact(n) && self.last >= committed -> damaged = NOBODY }
 	:: d_step {
 		can_campaign(n) && has_vote(0, n) + has_vote(1, n) + has_vote(2, n) >= 2 ->
@@ -128,6 +143,7 @@ end:
 		leader != NOBODY && leader != n && is_running(n) && !is_withheld(n) ->
 		self.last = get_min(self.last + 1, replica[leader].last);
 		self.commit = get_max(self.commit, get_min(self.last, replica[leader].commit));
+		drop_demoted_floor();
 		match[n] = self.last
 	}
 	:: d_step {
@@ -137,13 +153,19 @@ end:
 		if :: value < self.last && holds(0, self.last) + holds(1, self.last) + holds(2, self.last) >= 2 -> value = self.last :: else fi;
 		assert(value < DEMOTION || self.commit >= PROMOTION || holds(0, value) && holds(1, value)); /* REDUNDANCY */
 		self.commit = value;
+		drop_demoted_floor();
 		committed = get_max(committed, value);
 		value = 0;
 		if :: !is_voter(n, self.commit) -> set_leader(NOBODY) :: else fi
 	}
 	:: d_step {
-		n != 2 && replica[n].commit >= PROMOTION && is_intact(n) && is_running(2) && damaged == NOBODY && replica[2].floor <= get_max(self.last, replica[2].last) ->
+		n != 2 && replica[n].commit >= PROMOTION && is_intact(n) && is_running(2) && damaged == NOBODY && reaches_floor(get_max(self.last, replica[2].last), 2) ->
 		assert(can_replace(n)) /* AVAILABILITY */
+	}
+	:: d_step {
+		n != 2 && is_running(0) && is_running(1) && has_two_voters(replica[0].commit) && has_two_voters(replica[1].commit) &&
+		self.last >= replica[1 - n].last && self.last >= get_max(replica[0].floor, replica[1].floor) ->
+		assert(can_campaign(n) && has_vote(1 - n, n)) /* ELECTABLE */
 	}
 	od
 }

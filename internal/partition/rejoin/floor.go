@@ -11,9 +11,14 @@ import (
 
 // IsBelowFloor reports whether a log that ends at position could lack an entry
 // that this replica acknowledged before its restart.
+//
+// A node whose demotion or removal the replica has applied since then no longer counts. It cannot
+// campaign, and whatever committed after that change is in the reply of a remaining voter.
 func (m *Machine) IsBelowFloor(position *api.LogPosition) bool {
-	for _, reply := range m.recovery.replies {
-		if position.IsOlderThan(reply.Last) {
+	applied := m.target.GetDescriptor()
+	for nodeID, reply := range m.recovery.replies {
+		hasLeft := applied.GetGeneration() > m.recovery.newest.Generation && !applied.HasVoter(nodeID)
+		if !hasLeft && position.IsOlderThan(reply.Last) {
 			return true
 		}
 	}

@@ -140,3 +140,15 @@ func TestSkippedSplitKeepsDroppedTailAcrossRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestAppliedDemotionRemovesVoterFromFloor(t *testing.T) {
+	p := newTestPartition()
+	r := p.startReplica(1, 2, 8)
+	p.startReplica(2, 2, 26)
+	p.startReplica(3, 2, 18)
+	require.True(t, r.machine.IsBelowFloor(&api.LogPosition{Term: 2, Index: 23}))
+
+	r.state.Partition = &api.Descriptor{Id: 7, Generation: 2, Voters: []uint64{1, 3}, Learners: []uint64{2}, Demoted: []uint64{2}}
+	require.False(t, r.machine.IsBelowFloor(&api.LogPosition{Term: 2, Index: 23}))
+	require.True(t, r.machine.IsBelowFloor(&api.LogPosition{Term: 2, Index: 17}))
+}
