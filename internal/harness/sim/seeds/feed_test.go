@@ -1,10 +1,12 @@
 package seeds
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +32,8 @@ var plantedFeedBugs = []plantedBug{
 	{"a parent that resolves its child's keys", "storage/changelog/read.go", []replacement{{"timestamp = split.Timestamp", "timestamp = endPosition.Timestamp"}}},
 	{"a page that repeats changes", "storage/changelog/read.go", []replacement{{"position.Compare(r.start) < 0", "position.Timestamp < r.start.Timestamp-1"}}},
 }
+
+var writtenAccounts = [][]byte{[]byte("a/written"), []byte("z/written")}
 
 // feedRun adds transfers, whose balances sum to 0, and readers of a feed to a random run.
 type feedRun struct {
@@ -109,12 +113,33 @@ func (r *feedRun) runTransfers(h *sim.Host, store *client.Client) (err error) {
 	for err == nil && r.Now < r.EndTime {
 		txn, amount := store.Begin(), int64(r.DrawInt(1, 60))
 		payer, payee := sim.DrawElement(r.Scheduler, r.accounts...), sim.DrawElement(r.Scheduler, r.accounts...)
-		if txn.Commit(h.NewTimeoutContext(time.Second), client.AddWithFloor(payer, -amount, -100), client.Add(payee, amount)) == nil {
+		ctx := h.NewTimeoutContext(time.Second)
+		if r.DrawBool(0.3) {
+			r.writeTransfer(ctx, txn, amount)
+		}
+		if txn.Commit(ctx, client.AddWithFloor(payer, -amount, -100), client.Add(payee, amount)) == nil {
 			r.commitTimestamps[txn.ID()] = txn.GetCommitTimestamp()
 		}
 		err = h.Sleep(h.Ctx, r.DrawDuration(0, 200*time.Millisecond))
 	}
 	return err
+}
+
+// writeTransfer moves amount between two further accounts by puts, which may become intents. The rows before
+// them delay their resolution, so that the next transfer can overwrite them. An error ends txn.
+func (r *feedRun) writeTransfer(ctx context.Context, txn *client.Txn, amount int64) {
+	values, _ := txn.GetManyForUpdate(ctx, writtenAccounts...)
+	for index, value := range values {
+		balance, _, _ := api.ParseInteger(value.Value)
+		_ = txn.Put(ctx, writtenAccounts[index], api.FormatInteger(balance+amount, nil))
+		for rowIndex := range 5 {
+			_ = txn.Put(ctx, fmt.Appendf(nil, "%c/row/%d", writtenAccounts[index][0], rowIndex), make([]byte, 50))
+		}
+		amount = -amount
+	}
+	if r.DrawBool(0.5) {
+		_ = txn.Flush(ctx)
+	}
 }
 
 func (r *feedRun) followFeed(h *sim.Host, store *client.Client, consumer *feedConsumer) error {
@@ -155,7 +180,7 @@ func (r *feedRun) readFeed(h *sim.Host, store *client.Client, consumer *feedCons
 			r.Counters["feed_partial_events"]++
 		}
 		var sum int64
-		for _, account := range r.accounts {
+		for _, account := range slices.Concat(r.accounts, writtenAccounts) {
 			balance, _, _ := api.ParseInteger([]byte(consumer.Rows[string(account)]))
 			sum += balance
 		}
