@@ -14,6 +14,10 @@ import (
 // maxBlockBytes ends a record after the change, and a block after the record, that reaches it.
 const maxBlockBytes = 16 << 10
 
+// headerShareBytes is what a segment counts per change for the header of its record. A flush ends
+// a record, so the headers differ between replicas, but their segments must be equal.
+const headerShareBytes = 16
+
 // Buffer is the write buffer of the partition's store.
 type Buffer interface {
 	// Set retains value.
@@ -83,7 +87,7 @@ func (l *Log) AddChange(header changes.Record, change *changes.Change) {
 	state.NextSequence++
 	addedBytes += len(l.bodies) - previousLength
 	l.buffer.AddPendingBytes(addedBytes)
-	l.addToSegment(uint64(addedBytes))
+	l.addToSegment(uint64(len(l.bodies) - previousLength + headerShareBytes))
 }
 
 // SaveRecords is part of a flush.
