@@ -433,6 +433,8 @@ type Request struct {
 	Permit            Permit `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
 	// How long the request waited in the client for that permit. Only diagnostics use it.
 	AdmissionWaitUs int64 `protobuf:"varint,70,opt,name=admission_wait_us,json=admissionWaitUs,proto3" json:"admission_wait_us,omitempty"`
+	// The request is batch work, which gets a lower share of a busy loop.
+	IsBatch bool `protobuf:"varint,610,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	// With Commit, or a Statement that may follow one: how long ago the transaction's first Commit was
 	// sent, by a monotonic clock, or 0 if this is the first.
 	// It is UnknownCopyAgeMs for a token with has_unsafe_recovery_tag.
@@ -567,6 +569,13 @@ func (x *Request) GetAdmissionWaitUs() int64 {
 		return x.AdmissionWaitUs
 	}
 	return 0
+}
+
+func (x *Request) GetIsBatch() bool {
+	if x != nil {
+		return x.IsBatch
+	}
+	return false
 }
 
 func (x *Request) GetFirstCopyAgeMs() uint32 {
@@ -3503,9 +3512,12 @@ type GetRoutes struct {
 	PartitionId uint64 `protobuf:"varint,3,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// If set, requests only Routes.leaders: the leaders that the node knows, which
 	// are those of its own replicas.
-	LocalLeaders  bool `protobuf:"varint,4,opt,name=local_leaders,json=localLeaders,proto3" json:"local_leaders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LocalLeaders bool `protobuf:"varint,4,opt,name=local_leaders,json=localLeaders,proto3" json:"local_leaders,omitempty"`
+	// With local_leaders: requests the changes after this Routes.leader_version, or all leaders if the node
+	// has not issued it. The node answers once there is a change, or after MaxLeaderWatchDelay.
+	AfterLeaderVersion *uint64 `protobuf:"varint,610,opt,name=after_leader_version,json=afterLeaderVersion,proto3,oneof" json:"after_leader_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetRoutes) Reset() {
@@ -3564,6 +3576,13 @@ func (x *GetRoutes) GetLocalLeaders() bool {
 		return x.LocalLeaders
 	}
 	return false
+}
+
+func (x *GetRoutes) GetAfterLeaderVersion() uint64 {
+	if x != nil && x.AfterLeaderVersion != nil {
+		return *x.AfterLeaderVersion
+	}
+	return 0
 }
 
 // Answered with node_status.
@@ -3897,7 +3916,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rarchive.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xee\x13\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\x8a\x14\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -3907,7 +3926,8 @@ const file_client_proto_rawDesc = "" +
 	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12.\n" +
 	"\x12restore_generation\x18\xaa\x01 \x01(\x04R\x11restoreGeneration\x12)\n" +
 	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12*\n" +
-	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12*\n" +
+	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1a\n" +
+	"\bis_batch\x18\xe2\x04 \x01(\bR\aisBatch\x12*\n" +
 	"\x11first_copy_age_ms\x18\xbe\x01 \x01(\rR\x0efirstCopyAgeMs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
 	"\tstatement\x18\x04 \x01(\v2\x14.handoffdb.StatementH\x00R\tstatement\x12+\n" +
@@ -4158,12 +4178,14 @@ const file_client_proto_rawDesc = "" +
 	"\x10ListTransactions\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"4\n" +
 	"\rResolveAbsent\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\"{\n" +
+	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\"\xcc\x01\n" +
 	"\tGetRoutes\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
 	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12#\n" +
-	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\"\x8b\x02\n" +
+	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\x126\n" +
+	"\x14after_leader_version\x18\xe2\x04 \x01(\x04H\x00R\x12afterLeaderVersion\x88\x01\x01B\x17\n" +
+	"\x15_after_leader_version\"\x8b\x02\n" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +
 	"with_sizes\x18\x01 \x01(\bR\twithSizes\x12!\n" +
@@ -4465,6 +4487,7 @@ func file_client_proto_init() {
 	}
 	file_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_client_proto_msgTypes[18].OneofWrappers = []any{}
+	file_client_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -59,6 +59,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IsBatch {
+		i--
+		if m.IsBatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.FirstCopyAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstCopyAgeMs))
 		i--
@@ -3366,6 +3378,13 @@ func (m *GetRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterLeaderVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AfterLeaderVersion))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LocalLeaders {
 		i--
 		if m.LocalLeaders {
@@ -3735,6 +3754,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.FirstCopyAgeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstCopyAgeMs))
+	}
+	if m.IsBatch {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5116,6 +5138,9 @@ func (m *GetRoutes) SizeVT() (n int) {
 	}
 	if m.LocalLeaders {
 		n += 2
+	}
+	if m.AfterLeaderVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AfterLeaderVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6918,6 +6943,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_RecordNotice{RecordNotice: v}
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBatch = bool(v != 0)
 		case 650:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogCheck", wireType)
@@ -12591,6 +12636,26 @@ func (m *GetRoutes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LocalLeaders = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterLeaderVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterLeaderVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14961,6 +15026,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Request_RecordNotice{RecordNotice: v}
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBatch = bool(v != 0)
 		case 650:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogCheck", wireType)
@@ -20578,6 +20663,26 @@ func (m *GetRoutes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LocalLeaders = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterLeaderVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterLeaderVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1018,7 +1018,9 @@ type Routes struct {
 	// answered with the nodes of its replicas only.
 	Nodes []*NodeInfo `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Ordered by partition ID.
-	Leaders       []*LeaderHint `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	Leaders []*LeaderHint `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	// In response to GetRoutes.after_leader_version. A node of format version 3 sends none, and answers at once.
+	LeaderVersion uint64 `protobuf:"varint,610,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1074,13 @@ func (x *Routes) GetLeaders() []*LeaderHint {
 		return x.Leaders
 	}
 	return nil
+}
+
+func (x *Routes) GetLeaderVersion() uint64 {
+	if x != nil {
+		return x.LeaderVersion
+	}
+	return 0
 }
 
 // A Route without its descriptor.
@@ -2941,11 +2950,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\ais_lost\x18\xd6\x03 \x01(\bR\x06isLost\"1\n" +
 	"\vFormatRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
-	"\x03max\x18\x02 \x01(\rR\x03max\"\x8e\x01\n" +
+	"\x03max\x18\x02 \x01(\rR\x03max\"\xb6\x01\n" +
 	"\x06Routes\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.handoffdb.RouteR\x06routes\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x12/\n" +
-	"\aleaders\x18\x03 \x03(\v2\x15.handoffdb.LeaderHintR\aleaders\"`\n" +
+	"\aleaders\x18\x03 \x03(\v2\x15.handoffdb.LeaderHintR\aleaders\x12&\n" +
+	"\x0eleader_version\x18\xe2\x04 \x01(\x04R\rleaderVersion\"`\n" +
 	"\n" +
 	"LeaderHint\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +

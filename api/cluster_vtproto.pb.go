@@ -756,6 +756,13 @@ func (m *Routes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderVersion))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Leaders) > 0 {
 		for iNdEx := len(m.Leaders) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Leaders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2837,6 +2844,9 @@ func (m *Routes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LeaderVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5498,6 +5508,25 @@ func (m *Routes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderVersion", wireType)
+			}
+			m.LeaderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12111,6 +12140,25 @@ func (m *Routes) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderVersion", wireType)
+			}
+			m.LeaderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

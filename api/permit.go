@@ -6,6 +6,19 @@ import "time"
 // thousands of clients, repeating them more often would cost a large part of its capacity.
 const MaxPermitRequestDelay = 5 * time.Second
 
+// MaxLeaderWatchDelay is how long a node leaves a GetRoutes with after_leader_version unanswered.
+const MaxLeaderWatchDelay = 20 * time.Second
+
+// IsLeaderWatch reports whether the node answers query only once a leader has changed.
+func (query *GetRoutes) IsLeaderWatch() bool {
+	return query.GetLocalLeaders() && query.AfterLeaderVersion != nil
+}
+
+// IsLongPoll reports whether a healthy node may leave the request unanswered for seconds.
+func (r *Request) IsLongPoll() bool {
+	return r.GetAcquirePermits() != nil || r.GetGetRoutes().IsLeaderWatch()
+}
+
 // HasPermit reports whether the request used a permit, so that its response describes the loop's window.
 func (r *Request) HasPermit() bool {
 	return r.Permit == Permit_PERMIT_ASSUMED || r.Permit == Permit_PERMIT_GRANTED

@@ -75,7 +75,8 @@ func TestTransactionWithoutPermitSendsNothing(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.reportWindow(0)
 				s.expect("p2 acquire_permits", nil)
-				ctx, cancel := s.WithTimeout(s.ctx, time.Second)
+				// With a second, the call would become stale at the instant of its refusal.
+				ctx, cancel := s.WithTimeout(s.ctx, 900*time.Millisecond)
 				defer cancel()
 				s.ctx = ctx
 				checkErrorType[*OverloadedError](s, testCase.execute(s))
@@ -156,7 +157,7 @@ func TestDetachedCommitWithoutPermitIsNotRetryable(t *testing.T) {
 
 		s.reportWindow(0)
 		s.expect("p2 acquire_permits", nil)
-		ctx, cancel := s.WithTimeout(s.ctx, time.Second)
+		ctx, cancel := s.WithTimeout(s.ctx, 900*time.Millisecond)
 		defer cancel()
 		err = s.client.CommitDetached(ctx, token, Add([]byte("x"), 1))
 		if checkErrorType[*OutcomeUnknownError](s, err); IsRetryable(err) {

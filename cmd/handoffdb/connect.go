@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 )
@@ -22,7 +23,7 @@ const defaultRequestTimeout = 30 * time.Second
 // requestTimeout is the value of --timeout.
 var requestTimeout time.Duration
 
-// addRequestCommand adds command to the root, with the client flags and --timeout.
+// addRequestCommand adds command to the root, with the client flags, --timeout and --priority.
 func addRequestCommand(command *cobra.Command) {
 	addRequestFlags(command)
 	rootCommand.AddCommand(command)
@@ -31,7 +32,13 @@ func addRequestCommand(command *cobra.Command) {
 func addRequestFlags(command *cobra.Command) {
 	addClientFlags(command)
 	command.PersistentFlags().DurationVar(&requestTimeout, "timeout", defaultRequestTimeout, "how long to wait for the cluster; 0 is unlimited")
-	command.PersistentPreRunE = func(*cobra.Command, []string) error {
+	priorityText := command.PersistentFlags().String("priority", string(client.PriorityNormal), "`normal|batch`: batch work yields to other transactions on a busy node")
+	command.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		priority, err := api.ParsePriority(*priorityText)
+		if err != nil {
+			return fmt.Errorf("--priority: %w", err)
+		}
+		command.SetContext(client.WithPriority(command.Context(), priority))
 		if requestTimeout < 0 {
 			return fmt.Errorf("--timeout is %v, expected at least 0", requestTimeout)
 		}

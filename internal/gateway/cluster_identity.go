@@ -18,6 +18,9 @@ const ClusterIdentityHeader = "handoffdb-cluster-identity"
 // code is then UNAVAILABLE, so that the caller turns to another gateway. A malformed identity
 // gets it too, since INVALID_ARGUMENT would state that the transaction has aborted.
 func (c Config) getClientOfCall(ctx context.Context) (*client.Client, error) {
+	if _, err := parsePriorityHeader(ctx); err != nil {
+		return nil, err
+	}
 	database, err := c.GetClient(ctx)
 	if err != nil {
 		return nil, err

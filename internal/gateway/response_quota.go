@@ -66,7 +66,7 @@ func (cancellationWatcher) HandleRPC(ctx context.Context, event stats.RPCStats) 
 func (cancellationWatcher) HandleConn(context.Context, stats.ConnStats) {}
 
 func (cancellationWatcher) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
-	return ctx
+	return applyPriorityHeader(ctx)
 }
 
 func (cancellationWatcher) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {

@@ -33,6 +33,10 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 	}
 	switch body := request.Body.(type) {
 	case *api.Request_GetRoutes:
+		if body.GetRoutes.IsLeaderWatch() {
+			n.replicas.LeaderChanges.HandleWatch(body.GetRoutes.GetAfterLeaderVersion(), func(routes *api.Routes) { respond(&api.Response{Routes: routes}) })
+			return
+		}
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes), ExpiryBound: n.getExpiryBound()})
 	case *api.Request_GetNodeStatus:
 		respond := n.addLoads(body.GetNodeStatus, selectStatusPage(body.GetNodeStatus.GetMinPartitionId(), respond))

@@ -153,6 +153,9 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 		r.rejoin.RecordHistoryPoint()
 	}
 	r.worker.directory.SetLeader(r.id, r.group.GetLeaderID(), r.log.Term)
+	if leaderID := r.group.GetLeaderID(); leaderID != 0 {
+		r.worker.replicaStore.LeaderChanges.RecordLeader(&api.LeaderHint{PartitionId: r.id, LeaderId: leaderID, Term: r.log.Term})
+	}
 	r.updateCounted()
 	r.election.HandleLeadershipChange(isNewTerm)
 	r.scheduleElection()

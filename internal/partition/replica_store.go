@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
+	"github.com/handoffdb/handoffdb/internal/cluster/leaderwatch"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/partition/claims"
@@ -38,6 +39,8 @@ type Config struct {
 type ReplicaStore struct {
 	Config
 	workers []*worker
+	// LeaderChanges reports the leaders of the replicas to clients.
+	LeaderChanges *leaderwatch.Publisher
 
 	leaderCount atomic.Int64
 	isStopping  atomic.Bool
@@ -64,6 +67,7 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 	for range config.LoopCount {
 		s.workers = append(s.workers, newWorker(s))
 	}
+	s.LeaderChanges = leaderwatch.NewPublisher(s.workers[0].loop, s.workers[0].lastCallID)
 	storage.DeleteAllLogPages(s.Engine)
 	logStore, pages, err := logstore.Open(s.Environment, s.Metrics, s.Settings.RetainedLogBytes)
 	if s.logStore = logStore; err != nil {

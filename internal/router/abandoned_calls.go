@@ -5,20 +5,19 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 const (
 	// routeCheckTimeout bounds a background task that continues for callers who have given up.
 	routeCheckTimeout = 10 * time.Second
 	// routeFetchDelay is how long that task waits for the cached replicas before it asks all nodes.
-	routeFetchDelay = 5 * probing.SilenceInterval
+	routeFetchDelay = 5 * silenceInterval
 )
 
 // abandonedCalls measures a partition's silence across calls. Each call also measures its
 // own, but may end before it has probed a follower or refreshed the descriptor.
 type abandonedCalls struct {
-	// checkTime is probing.SilenceInterval after the start of the first call that has ended
+	// checkTime is silenceInterval after the start of the first call that has ended
 	// unanswered since a leader's last answer, or 0 without such a call.
 	checkTime  atomic.Int64
 	isChecking atomic.Bool
@@ -39,7 +38,7 @@ func (r *Router) recordAbandonedCall(call *Call) {
 		return
 	}
 	state := &p.abandonedCalls
-	isFirst := state.checkTime.CompareAndSwap(0, int64(call.startTime+probing.SilenceInterval))
+	isFirst := state.checkTime.CompareAndSwap(0, int64(call.startTime+silenceInterval))
 	if isFirst || int64(r.platform.GetMonotonicTime()) < state.checkTime.Load() || r.isClosed.Load() || state.isChecking.Swap(true) {
 		return
 	}
@@ -62,7 +61,7 @@ func (r *Router) checkRoute(partitionID uint64) {
 		return
 	}
 	// After an error, the next abandoned call starts another check.
-	if !call.hasProbeRoute && r.routeFetchLease.acquire(r.platform.GetMonotonicTime(), probing.SilenceInterval) {
+	if !call.hasProbeRoute && r.routeFetchLease.acquire(r.platform.GetMonotonicTime(), silenceInterval) {
 		fetchContext, cancelFetch := r.platform.WithTimeout(ctx, minResendInterval)
 		defer cancelFetch()
 		_ = r.fetchFromAny(fetchContext, r.cache.listAddresses(), &api.GetRoutes{PartitionId: partitionID})

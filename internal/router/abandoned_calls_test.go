@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 // requireShortCallSuccess repeats a read with a timeout of 30 ms until it succeeds, for at most limit.
@@ -31,7 +30,8 @@ func TestShortCallsLeavePausedLeader(t *testing.T) {
 		script.SetFallback(func(text string, _ *api.Request) *api.Response {
 			return map[string]*api.Response{"n2": newRedirect(3, 2), "n3": success}[text[:2]]
 		})
-		requireShortCallSuccess(t, r, 3*probing.SilenceInterval)
+		script.SetRoutes(newSuccessorRoute())
+		requireShortCallSuccess(t, r, 3*silenceInterval)
 	})
 }
 

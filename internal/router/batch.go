@@ -11,7 +11,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 	"github.com/handoffdb/handoffdb/internal/router/watchers"
 )
 
@@ -93,6 +92,8 @@ type callState struct {
 	// disconnectCount the consecutive ones whose connection failed.
 	failureCount, disconnectCount int
 	lastFailure                   error
+	// isTimeoutResend is set if the latest copy repeats an unanswered one to the same leader.
+	isTimeoutResend bool
 	// hasProbeRoute is set if a probe has named a leader since the last resend.
 	hasProbeRoute bool
 	// isParked is set while the call waits for the end of an outage, and isResuming from
@@ -124,10 +125,8 @@ type sentCopy struct {
 	// call is nil for a route query, whose response only updates the cache.
 	call   *Call
 	nodeID uint64
-	// A probe on behalf of call has its partition, and the route that was cached at sendTime.
-	probed   *partition
-	route    *api.Route
-	sendTime time.Duration
+	// A probe on behalf of call has its partition.
+	probed *partition
 	// A query for the descriptor of refreshed has its destination in address.
 	refreshed *partition
 	address   string
@@ -146,6 +145,7 @@ type Batch struct {
 	timerTime time.Duration
 	// callerDeadline is when the caller stops waiting, or 0.
 	callerDeadline time.Duration
+	isBatchWork    bool
 
 	// The slices start in these arrays, which hold a two-partition transaction.
 	callStorage, completedStorage [2]*Call
@@ -254,7 +254,7 @@ func (b *Batch) sendToNextNode(call *Call, now time.Duration) {
 }
 
 func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
-	call.isAwaiting, call.isOverloaded, call.isResuming = false, false, false
+	call.isAwaiting, call.isOverloaded, call.isResuming, call.isTimeoutResend = false, false, false, false
 	if b.parkIfUnavailable(call) {
 		return
 	}
@@ -267,7 +267,7 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
 		return
 	}
-	call.Request.TimeoutMs = b.getTimeoutMs(now)
+	call.Request.TimeoutMs, call.Request.IsBatch = b.getTimeoutMs(now), b.isBatchWork
 	if call.FirstCopyTime != 0 && (call.copyCount > 0 || call.Request.FirstCopyAgeMs != 0) {
 		call.Request.FirstCopyAgeMs = api.ConvertToMilliseconds(now - call.FirstCopyTime)
 	}
@@ -277,7 +277,7 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 	call.lastTag = b.send(address, call.Request, sentCopy{call: call, nodeID: nodeID})
 	call.copyCount++
 	call.isAwaiting, call.sendTime = true, now
-	b.setTimer(call, now+probing.SilenceInterval)
+	b.setTimer(call, now+silenceInterval)
 }
 
 func (b *Batch) send(address string, request *api.Request, record sentCopy) (tag uint64) {
@@ -338,13 +338,13 @@ func (b *Batch) checkCalls(now time.Duration) {
 // checkUnansweredCall handles a call whose latest copy is unanswered. The request
 // may be waiting for a lock, or its node may be paused or cut off. If the cached leader
 // is unknown or unreachable, that node may also be its busy successor, so the call
-// probes instead of sending further copies.
+// watches the other replicas instead of sending further copies.
 func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Duration) {
 	isAtLeader := call.nodeID == route.LeaderId
 	if isAtLeader {
 		call.route = route
 	}
-	resendTime := call.sendTime + max(call.resendInterval, min(call.partition.probePacer.GetResendTimeout(), maxResendInterval))
+	resendTime := call.sendTime + call.resendInterval
 	switch {
 	case call.hasNewLeader(route):
 		b.sendToNextNode(call, now)
@@ -356,7 +356,7 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 		b.sendCopy(call, route.LeaderId, now)
 	case !isAtLeader && !route.Partition.HasReplica(call.nodeID):
 		b.sendToNextNode(call, now)
-	case now >= resendTime:
+	case now >= resendTime && (!isAtLeader || b.router.resends.acquireResend(call.nodeID, now)):
 		call.resendInterval = min(2*call.resendInterval, maxResendInterval)
 		if !call.hasProbeRoute {
 			b.refreshDescriptor(call, now)
@@ -364,19 +364,22 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 		call.hasProbeRoute = false
 		if isAtLeader {
 			b.sendCopy(call, call.nodeID, now)
+			call.isTimeoutResend = true
 		} else {
 			b.sendToNextNode(call, now)
 		}
 	default:
 		b.watchLeader(call)
-		b.probeFollower(call, route, now)
-		// After a second on a busy cluster, the call is probably in a queue.
-		isRecent := call.resendInterval == minResendInterval && now-call.sendTime < minResendInterval
-		if isRecent || call.partition.probePacer.IsPrompt() {
-			b.setTimer(call, now+probing.SilenceInterval)
-		} else {
-			b.setTimer(call, min(now+minResendInterval, resendTime))
+		b.router.watchReplicas(route, call.nodeID)
+		checkTime := call.startTime + probeDelay
+		if now >= checkTime {
+			b.probeFollower(call, route, now)
+			checkTime = now + minResendInterval
 		}
+		if now < resendTime {
+			checkTime = min(checkTime, resendTime)
+		}
+		b.setTimer(call, checkTime)
 	}
 }
 
@@ -413,6 +416,9 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 	}
 	if delivery.IsUnsent || delivery.Response.GetError().GetUnexecuted() {
 		call.unexecutedCount++
+	}
+	if call.isTimeoutResend && delivery.Tag == call.lastTag {
+		b.router.resends.recordAnswer(call.nodeID, call.sendTime, b.router.platform.GetMonotonicTime())
 	}
 	if delivery.Response != nil && call.Request.HasPermit() {
 		b.router.permits.ObserveCompletion(call.partition, call.Request.PartitionId, record.nodeID, delivery.Response)
@@ -484,7 +490,7 @@ func (b *Batch) handleFailure(call *Call, err error) {
 	if isImmediate {
 		b.sendToNextNode(call, now)
 	} else if call.isSearch {
-		b.backOff(call, now+b.router.AddJitter(probing.SilenceInterval))
+		b.backOff(call, now+b.router.AddJitter(silenceInterval))
 	} else {
 		b.backOff(call, now+b.router.GetBackoff(call.failureCount))
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 type step = platformtest.Step
@@ -52,6 +51,8 @@ func TestCallReachesLeader(t *testing.T) {
 		expectedCode     api.ErrorCode
 		expectedDuration time.Duration
 		expectedLeaderID uint64
+		// electionTime, if not 0, is when the nodes begin to report node 3 as the leader.
+		electionTime time.Duration
 	}{
 		{
 			name:             "new hint is followed at once",
@@ -96,90 +97,61 @@ func TestCallReachesLeader(t *testing.T) {
 			expectedDuration: 8 * millisecond, expectedLeaderID: 1,
 		},
 		{
-			name: "lock wait is probed but not resent",
+			name: "lock wait is neither probed nor resent",
 			steps: []step{
 				{Request: "n1 p1 read", Response: success, Delay: 250 * millisecond},
-				{Request: "n2 p1 locate", Response: newRedirect(1, 1)},
-				{Request: "n3 p1 locate", Response: newRedirect(1, 1)},
 			},
 			expectedDuration: 250 * millisecond, expectedLeaderID: 1,
 		},
 		{
-			name: "paused leader is left when a probe names another",
+			name: "paused leader is left when a watch names another",
 			steps: []step{
 				{Request: "n1 p1 read"},
-				{Request: "n2 p1 locate", Response: newRedirect(3, 2), Delay: 20 * millisecond},
 				{Request: "n3 p1 read", Response: success},
 			},
-			expectedDuration: 120 * millisecond, expectedLeaderID: 3,
+			expectedDuration: 100*millisecond + time.Microsecond, expectedLeaderID: 3, electionTime: 50 * millisecond,
 		},
 		{
 			name: "late answer to a superseded copy is accepted",
 			steps: []step{
 				{Request: "n1 p1 read", Response: success, Delay: 150 * millisecond},
-				{Request: "n2 p1 locate", Response: newRedirect(3, 2)},
 				{Request: "n3 p1 read"},
 			},
-			expectedDuration: 150 * millisecond, expectedLeaderID: 3,
+			expectedDuration: 150 * millisecond, expectedLeaderID: 3, electionTime: 50 * millisecond,
 		},
 		{
 			name: "late error of a superseded copy is ignored",
 			steps: []step{
 				{Request: "n1 p1 read", Response: contextLost, Delay: 150 * millisecond},
-				{Request: "n2 p1 locate", Response: newRedirect(3, 2)},
 				{Request: "n3 p1 read", Response: success, Delay: 80 * millisecond},
 			},
-			expectedDuration: 180 * millisecond, expectedLeaderID: 3,
+			expectedDuration: 180*millisecond + time.Microsecond, expectedLeaderID: 3, electionTime: 50 * millisecond,
 		},
 		{
 			name: "silent follower is left",
 			steps: []step{
 				{Request: "n1 p1 read", IsDisconnected: true},
 				{Request: "n2 p1 read"},
-				{Request: "n3 p1 locate", Response: &api.Response{Route: newRedirect(3, 2).Error.Route}},
 				{Request: "n3 p1 read", Response: success},
 			},
-			expectedDuration: 100 * millisecond, expectedLeaderID: 3,
+			expectedDuration: 100*millisecond + time.Microsecond, expectedLeaderID: 3, electionTime: 50 * millisecond,
 		},
 		{
 			name: "silent follower is left after the election",
 			steps: []step{
 				{Request: "n1 p1 read", IsDisconnected: true},
 				{Request: "n2 p1 read"},
-				{Request: "n3 p1 locate", Response: newRedirect(0, 2)},
-				{Request: "n3 p1 locate", Response: &api.Response{Route: newRedirect(3, 2).Error.Route}},
 				{Request: "n3 p1 read", Response: success},
 			},
-			expectedDuration: 200 * millisecond, expectedLeaderID: 3,
+			expectedDuration: 200*millisecond + time.Microsecond, expectedLeaderID: 3, electionTime: 150 * millisecond,
 		},
 		{
 			name: "busy successor receives one copy, and the dead leader no probe",
 			steps: []step{
 				{Request: "n1 p1 read", IsDisconnected: true},
 				{Request: "n2 p1 read", Response: success, Delay: 350 * millisecond},
-				{Request: "n3 p1 locate", Response: newRedirect(2, 2)},
-				{Request: "n3 p1 locate", Response: newRedirect(2, 2)},
-				{Request: "n3 p1 locate", Response: newRedirect(2, 2)},
 			},
 			expectedDuration: 350 * millisecond, expectedLeaderID: 2,
-		},
-		{
-			name: "slow probe delays the next",
-			steps: []step{
-				{Request: "n1 p1 read", Response: success, Delay: 950 * millisecond},
-				{Request: "n2 p1 locate", Response: newRedirect(1, 1), Delay: 75 * millisecond},
-				{Request: "n3 p1 locate", Response: newRedirect(1, 1), Delay: 75 * millisecond},
-			},
-			expectedDuration: 950 * millisecond, expectedLeaderID: 1,
-		},
-		{
-			name: "slow probe delays the resend",
-			steps: []step{
-				{Request: "n1 p1 read", Response: success, Delay: 3 * time.Second},
-				{Request: "n2 p1 locate", Response: newRedirect(1, 1), Delay: 500 * millisecond},
-				{Request: "n3 p1 locate", Response: newRedirect(1, 1), Delay: 500 * millisecond},
-			},
-			expectedDuration: 3 * time.Second, expectedLeaderID: 1,
 		},
 		{
 			name:         "lost context confirms the leader",
@@ -211,6 +183,9 @@ func TestCallReachesLeader(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r, script := connectScript(t, newWholeRoute())
 				script.Expect(testCase.steps...)
+				if testCase.electionTime != 0 {
+					time.AfterFunc(testCase.electionTime, func() { script.SetRoutes(newSuccessorRoute()) })
+				}
 				startTime, batch := time.Now(), r.NewBatch()
 				defer batch.Close()
 				batch.Start(&Call{Request: newReadRequest(), Shedding: testCase.shedding})
@@ -229,10 +204,17 @@ func TestCallReachesLeader(t *testing.T) {
 	}
 }
 
+func newSuccessorRoute() *api.Route {
+	route := newWholeRoute()
+	route.LeaderId, route.Term = 3, 2
+	return route
+}
+
+// No watch reports the successor, as if its push were lost.
 func TestSilentCallsShareProbes(t *testing.T) {
-	checkSharedProbes(t, newRedirect(1, 1), 3*probing.SilenceInterval)
-	// Each unanswered probe doubles the interval.
-	checkSharedProbes(t, nil, (1+2+4)*probing.SilenceInterval)
+	const expected = 3 * minResendInterval
+	checkSharedProbes(t, newRedirect(1, 1), expected)
+	checkSharedProbes(t, nil, expected)
 }
 
 // checkSharedProbes answers two probes with earlyResponse, and the third with the new leader.

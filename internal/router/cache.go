@@ -13,7 +13,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router/permits"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 	"github.com/handoffdb/handoffdb/internal/router/watchers"
 )
 
@@ -30,8 +29,8 @@ type partition struct {
 	callCount int
 	// watchers holds the mailboxes to wake when the leader changes.
 	watchers watchers.List
-	// probePacer and refreshLease coalesce the probes and route queries of all callers.
-	probePacer   probing.Pacer
+	// probeLease and refreshLease coalesce the probes and route queries of all callers.
+	probeLease   lease
 	refreshLease lease
 	// probedID is the replica that was probed last.
 	probedID       atomic.Uint64

@@ -16,8 +16,10 @@ func (r *Router) GetDeadline(ctx context.Context) time.Duration {
 	return max(r.platform.GetMonotonicTime()+min(remaining, api.MaxTimeout), 1)
 }
 
-// SetCallerDeadline makes each copy of a request carry the time until the deadline of ctx.
-func (b *Batch) SetCallerDeadline(ctx context.Context) { b.callerDeadline = b.router.GetDeadline(ctx) }
+// SetCallerDeadline makes each copy of a request carry the time until the deadline of ctx, and its priority.
+func (b *Batch) SetCallerDeadline(ctx context.Context) {
+	b.callerDeadline, b.isBatchWork = b.router.GetDeadline(ctx), api.GetPriority(ctx) == api.PriorityBatch
+}
 
 // getTimeoutMs returns api.Request.TimeoutMs for a copy that is sent at now.
 func (b *Batch) getTimeoutMs(now time.Duration) uint32 {

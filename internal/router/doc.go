@@ -13,8 +13,12 @@
 // Any node answers a lookup from its gossiped directory. Leaders are not gossiped, and a node
 // knows only those of its own replicas. A client learns them from redirects, asks a node for all
 // of its leaders once that node has redirected requests to two partitions, and asks every node
-// in Preload. While a leader is silent, the client asks the other replicas whether it has been
-// replaced, at the rate that package probing allows.
+// in Preload. Once a leader has been silent for 100 ms, the nodes of the other replicas push their
+// leader changes to the client. That takes one request per node, however many calls wait. In case a
+// push is lost, the client also probes one follower per partition and second.
+//
+// A connection loses no request, so an unanswered one is usually queued or waits for a lock. A client
+// therefore repeats at most 8 of them per node and second, until a prompt answer to one shows a loss.
 //
 // # Outages
 //

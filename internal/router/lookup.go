@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 // maxParallelVisits bounds the calls that VisitRange has in flight.
@@ -63,7 +62,7 @@ func (r *Router) fetchSpan(ctx context.Context, key []byte, deadline time.Durati
 		if err != nil {
 			return nil, describeFailure(fmt.Sprintf("find the partition of key %.64q", key), err, lastFailure)
 		}
-		if now >= retryTime && r.cache.fetchLease.acquire(now, probing.SilenceInterval) {
+		if now >= retryTime && r.cache.fetchLease.acquire(now, silenceInterval) {
 			end, nodeID := r.cache.describeGap(key)
 			address := r.cache.getAddress(nodeID)
 			if attemptCount > 0 || address == "" {
@@ -74,7 +73,7 @@ func (r *Router) fetchSpan(ctx context.Context, key []byte, deadline time.Durati
 		}
 		wakeTime := retryTime
 		if now >= retryTime {
-			wakeTime = now + probing.SilenceInterval
+			wakeTime = now + silenceInterval
 		}
 		if delivery, ok := mailbox.Receive(ctx, limitToDeadline(wakeTime, deadline)-now); ok {
 			lastFailure = getDeliveryError(delivery)

@@ -3,7 +3,6 @@ package router
 import (
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router/permits"
 	"github.com/handoffdb/handoffdb/internal/router/watchers"
 )
@@ -23,15 +22,9 @@ func (r permitRoutes) FindPartition(partitionID uint64) permits.Partition {
 
 func (r permitRoutes) GetAddress(nodeID uint64) string { return r.cache.getAddress(nodeID) }
 
-func (r permitRoutes) ObserveResponse(response *api.Response) { r.cache.observeResponse(response) }
-
-func (r permitRoutes) SelectOtherReplica(partitionID, excludedID uint64) uint64 {
+func (r permitRoutes) WatchLeader(partitionID uint64) {
 	route := r.GetRoute(partitionID)
-	nodeID := r.selectReplica(route, 0)
-	if nodeID == excludedID {
-		nodeID = r.selectReplica(route, nodeID)
-	}
-	return nodeID
+	r.watchReplicas(route, route.LeaderId)
 }
 
 // The following methods implement permits.Partition.

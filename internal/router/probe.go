@@ -10,6 +10,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
+// probeDelay is the age of a call from which it asks a follower for the route, in case a pushed
+// leader change was lost, or the leader has a new address. It exceeds a failover after a silence.
+const probeDelay = 800 * time.Millisecond
+
 // unreachableDuration is how long optional requests avoid a replica after its
 // connection failed. Each would cost a dial.
 const unreachableDuration = 2 * time.Second
@@ -46,21 +50,17 @@ func (b *Batch) selectOtherReplica(call *Call, route *api.Route, previousID uint
 // probes go to successive replicas.
 func (b *Batch) probeFollower(call *Call, route *api.Route, now time.Duration) {
 	p := call.partition
-	if p.loopCache.HasLongQueue() && now-call.sendTime < minResendInterval {
-		// The pacer of a client that sends few calls would learn too late that the cluster is busy.
-		return
-	}
 	nodeID := b.selectOtherReplica(call, route, p.probedID.Load(), now)
-	if nodeID == 0 || !p.probePacer.AcquireProbe(now) {
+	if nodeID == 0 || !p.probeLease.acquire(now, probeDelay) {
 		return
 	}
 	p.probedID.Store(nodeID)
 	if address := b.router.cache.getAddress(nodeID); address != "" {
-		b.send(address, NewLocateRequest(call.Request.PartitionId), sentCopy{call: call, nodeID: nodeID, probed: p, route: route, sendTime: now})
+		b.send(address, NewLocateRequest(call.Request.PartitionId), sentCopy{call: call, nodeID: nodeID, probed: p})
 	}
 }
 
-// handleProbeResult paces further probes. The cache has already merged the response.
+// handleProbeResult records whether the partition has a leader. The cache has already merged the response.
 func (b *Batch) handleProbeResult(probe sentCopy, delivery platform.Delivery) {
 	p, now := probe.probed, b.router.platform.GetMonotonicTime()
 	if leaderID := cmp.Or(delivery.Response.GetRoute(), delivery.Response.GetError().GetRoute()).GetLeaderId(); leaderID != 0 {
@@ -73,12 +73,7 @@ func (b *Batch) handleProbeResult(probe sentCopy, delivery platform.Delivery) {
 	} else if err := getDeliveryError(delivery); GetErrorCode(err) == api.ErrorCode_ERROR_CODE_NOT_LEADER {
 		b.router.recordMissingLeader(p, err, now)
 	}
-	roundTrip := now - probe.sendTime
 	if delivery.Err != nil {
 		p.unreachable.record(probe.nodeID, now)
-	} else if p.route.Load().Term != probe.route.Term {
-		// The probe may have waited for the election, which says nothing about the load.
-		roundTrip = 0
 	}
-	p.probePacer.RecordResponse(roundTrip)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router/permits"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 	"github.com/handoffdb/handoffdb/internal/router/watchers"
 )
 
@@ -83,6 +82,8 @@ type Router struct {
 	pin       *platform.ClusterPin
 	cache     *cache
 	redirects redirectHistory
+	watches   leaderWatches
+	resends   resendLimiter
 	permits   *permits.Table
 	isClosed  atomic.Bool
 	// closeWatchers holds the mailboxes of the calls of Sleep.
@@ -122,6 +123,7 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, ide
 	}
 	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
 	r.redirects.nodes = map[uint64]nodeRedirects{}
+	r.watches.byNodeID = map[uint64]*leaderWatch{}
 	r.background, r.stopBackground = context.WithCancel(context.Background())
 	r.network = r.platform.NewNetwork(tlsConfig)
 	r.permits = permits.NewTable(r.background, r.platform, r.network, permitRoutes{r})
@@ -150,7 +152,7 @@ func (r *Router) fetchFromAny(ctx context.Context, endpoints []string, query *ap
 			return errors.Join(fmt.Errorf("no response from %s: %w", endpoints[index], err), errors.Join(failures...))
 		}
 		mailbox.Send(endpoints[index], index, newRoutesRequest(query))
-		if delivery, ok := mailbox.Receive(ctx, probing.SilenceInterval); ok {
+		if delivery, ok := mailbox.Receive(ctx, silenceInterval); ok {
 			if failures[delivery.Tag] = getDeliveryError(delivery); failures[delivery.Tag] == nil {
 				r.observeResponse(delivery.Response)
 				return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,6 +147,8 @@ type connection struct {
 	lastID          uint64
 	pending         map[uint64]recipient
 	err             error
+	// longPollIDs are the pending requests whose silence says nothing about the connection.
+	longPollIDs []uint64
 	requestProgress
 }
 
@@ -195,7 +198,11 @@ func (c *connection) enqueue(request *api.Request, destination recipient) error 
 	}
 	if request.Id != 0 {
 		c.pending[request.Id] = destination
-		c.recordRequest(request)
+		if request.IsLongPoll() {
+			c.longPollIDs = append(c.longPollIDs, request.Id)
+		} else {
+			c.recordRequest(request)
+		}
 	}
 	return nil
 }
@@ -264,7 +271,8 @@ func (c *connection) deliver(response *api.Response) {
 		delete(c.pending, response.Id)
 		destination.mailbox.deliver(Delivery{Tag: destination.tag, Response: response})
 	}
-	c.recordResponse(response.Id, len(c.pending) > 0)
+	c.longPollIDs = slices.DeleteFunc(c.longPollIDs, func(id uint64) bool { return c.pending[id].mailbox == nil })
+	c.recordResponse(response.Id, len(c.pending) > len(c.longPollIDs))
 }
 
 // fail reports err to all pending and future requests.

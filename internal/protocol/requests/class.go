@@ -17,18 +17,26 @@ func classifyBySize(request *api.Request) eventloop.Class {
 	return eventloop.ClassNew
 }
 
-func classifyStatement(request *api.Request) eventloop.Class {
-	if isStarted(request.GetStatement().GetHeader()) && !isLarge(request) {
-		return eventloop.ClassStarted
+// classifyByPriority is classifyBySize for a request that may be batch work.
+func classifyByPriority(request *api.Request) eventloop.Class {
+	if request.IsBatch {
+		return eventloop.ClassBulk
 	}
 	return classifyBySize(request)
+}
+
+func classifyStatement(request *api.Request) eventloop.Class {
+	if isStarted(request.GetStatement().GetHeader()) && !request.IsBatch && !isLarge(request) {
+		return eventloop.ClassStarted
+	}
+	return classifyByPriority(request)
 }
 
 func classifyCommit(request *api.Request) eventloop.Class {
 	if isStarted(request.GetCommit().GetHeader()) {
 		return eventloop.ClassStarted
 	}
-	return classifyBySize(request)
+	return classifyByPriority(request)
 }
 
 // classifyStatus treats a query that forces the outcome as bulk work. For an unknown transaction it
@@ -38,7 +46,7 @@ func classifyStatus(request *api.Request) eventloop.Class {
 	if request.GetStatus().GetSettle() {
 		return eventloop.ClassBulk
 	}
-	return classifyBySize(request)
+	return classifyByPriority(request)
 }
 
 // isStarted reports whether the transaction of header may hold locks on some partition.

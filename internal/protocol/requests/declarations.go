@@ -14,8 +14,8 @@ var (
 	recordNoticeType     = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsStarted, validate: validateRecordNotice, IsOneWay: true}
 	resolveAbsentType    = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsBulk}
 
-	readType         = Type{Handler: HandlerReads, Access: AccessRead, visitScope: visitRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
-	snapshotReadType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitRead, classify: classifyBySize, validate: validateRead, IsDroppedIfLate: true}
+	readType         = Type{Handler: HandlerReads, Access: AccessRead, visitScope: visitRead, classify: classifyByPriority, validate: validateRead, IsDroppedIfLate: true}
+	snapshotReadType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitRead, classify: classifyByPriority, validate: validateRead, IsDroppedIfLate: true}
 	pinType          = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitPin, classify: classifyBySize, validate: validatePin, IsDroppedIfLate: true}
 	// An Unpin must not overtake its Pin, so they have the same class. Only the opener of a snapshot knows its random ID.
 	unpinType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateUnpin, IsOneWay: true}
@@ -106,7 +106,7 @@ func Describe(request *api.Request) *Type {
 	case *api.Request_Split:
 		return &splitType
 	case *api.Request_GetRoutes:
-		if body.GetRoutes.GetPartitionId() == 0 {
+		if body.GetRoutes.GetPartitionId() == 0 && !body.GetRoutes.IsLeaderWatch() {
 			return &routeListingType
 		}
 		return &routeLookupType

@@ -11,7 +11,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 const (
@@ -72,9 +71,6 @@ type remoteLoop struct {
 	// refusedCount is reported with the next AcquirePermits.
 	refusedCount atomic.Uint32
 	excess       excessDetector
-
-	// queryPacer spaces the queries for leaders while the loop is silent.
-	queryPacer probing.Pacer
 
 	mutex        sync.Mutex
 	fresh, stale permitQueue

@@ -5,20 +5,19 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/platform"
-	"github.com/handoffdb/handoffdb/internal/router/probing"
 )
 
 const (
+	// silenceInterval is how long a loop with room may be silent before further calls proceed.
+	silenceInterval = 100 * time.Millisecond
 	// minQueryDelay is how long a full loop may be silent before other nodes are asked whether it
 	// has been replaced. No failover after a silence ends sooner.
-	minQueryDelay = 4 * probing.SilenceInterval
-	// leaderQueryTag marks such a query. The tag of an AcquirePermits is its count.
-	leaderQueryTag = 0
-	// windowQueryTag marks an AcquirePermits with the count 0, which a loop answers at once.
+	minQueryDelay = 4 * silenceInterval
+	// windowQueryTag marks an AcquirePermits with the count 0, which a loop answers at once. The tag of
+	// any other is its count.
 	windowQueryTag = math.MaxUint64
-	// windowQueryDelay is the part of a probing.SilenceInterval after which that is sent.
-	windowQueryDelay = probing.SilenceInterval / 4
+	// windowQueryDelay is the part of a silenceInterval after which that is sent.
+	windowQueryDelay = silenceInterval / 4
 )
 
 // planRequest returns the next AcquirePermits, or nil if pendingCount of them suffice. A long
@@ -54,7 +53,6 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 	address := t.routes.GetAddress(l.node.id)
 	mailbox := t.network.NewMailbox()
 	defer mailbox.Close()
-	var queryTime time.Duration
 	var isWindowQueried bool
 	var partitionID uint64
 	answerTime := t.platform.GetMonotonicTime()
@@ -76,7 +74,7 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			sendTimes, partitionID = append(sendTimes, t.platform.GetMonotonicTime()), request.PartitionId
 			continue
 		}
-		checkInterval, needsWindowQuery := probing.SilenceInterval, q == &l.fresh && !l.isFull.Load() && !isWindowQueried
+		checkInterval, needsWindowQuery := silenceInterval, q == &l.fresh && !l.isFull.Load() && !isWindowQueried
 		switch {
 		case q == &l.stale || l.hasLongQueue.Load():
 			checkInterval = maxFreshWait
@@ -87,9 +85,6 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 		}
 		delivery, ok := mailbox.Receive(t.background, checkInterval)
 		switch response, now := delivery.Response, t.platform.GetMonotonicTime(); {
-		case ok && delivery.Tag == leaderQueryTag:
-			t.routes.ObserveResponse(response)
-			l.queryPacer.RecordResponse(now - queryTime)
 		case ok && delivery.Tag == windowQueryTag:
 			if response.GetLoopCount() != 0 {
 				l.observeWindow(response)
@@ -122,27 +117,21 @@ func (q *permitQueue) exchangeRequests() (isEmpty bool) {
 			isWindowQueried = false
 			l.excess.recordGrants(assumedPermitCount, now)
 			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-		case q == &l.fresh && now-answerTime >= minQueryDelay && !l.hasLongQueue.Load() && l.queryPacer.AcquireProbe(now):
-			queryTime = now
-			q.queryLeaders(mailbox)
+		case q == &l.fresh && now-answerTime >= minQueryDelay:
+			q.watchNextLeader()
 		}
 	}
 	q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 	return false
 }
 
-// queryLeaders asks another replica of the next waiter's partition for all leaders that it knows.
-// The waiters follow any change.
-func (q *permitQueue) queryLeaders(mailbox platform.Mailbox) {
+// watchNextLeader subscribes to the other replicas of the next waiter's partition. The waiters follow any change.
+func (q *permitQueue) watchNextLeader() {
 	l, t := q.loop, q.loop.table
 	l.mutex.Lock()
 	next := q.findNext(false)
 	l.mutex.Unlock()
-	if next == nil {
-		return
-	}
-	nodeID := t.routes.SelectOtherReplica(next.partitionID, l.node.id)
-	if address := t.routes.GetAddress(nodeID); address != "" {
-		mailbox.Send(address, leaderQueryTag, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{LocalLeaders: true}}})
+	if next != nil {
+		t.routes.WatchLeader(next.partitionID)
 	}
 }

@@ -23,17 +23,16 @@ type testRoutes struct {
 	loopCache  LoopCache
 }
 
-func (r *testRoutes) FindPartition(uint64) Partition                 { return r }
-func (r *testRoutes) GetAddress(nodeID uint64) string                { return fmt.Sprintf("n%d:1", nodeID) }
-func (r *testRoutes) SelectOtherReplica(_, excludedID uint64) uint64 { return excludedID%3 + 1 }
-func (r *testRoutes) ObserveResponse(*api.Response)                  {}
-func (r *testRoutes) CheckUsable(context.Context) error              { return r.background.Err() }
-func (r *testRoutes) GetDeadline(context.Context) time.Duration      { return 0 }
-func (r *testRoutes) GetBackoff(int) time.Duration                   { return time.Millisecond }
-func (r *testRoutes) GetLeaderID() uint64                            { return r.leaderID.Load() }
-func (r *testRoutes) IsUnavailable() bool                            { return false }
-func (r *testRoutes) GetWatchers() *watchers.List                    { return &r.watchers }
-func (r *testRoutes) GetLoopCache() *LoopCache                       { return &r.loopCache }
+func (r *testRoutes) FindPartition(uint64) Partition            { return r }
+func (r *testRoutes) GetAddress(nodeID uint64) string           { return fmt.Sprintf("n%d:1", nodeID) }
+func (r *testRoutes) WatchLeader(uint64)                        {}
+func (r *testRoutes) CheckUsable(context.Context) error         { return r.background.Err() }
+func (r *testRoutes) GetDeadline(context.Context) time.Duration { return 0 }
+func (r *testRoutes) GetBackoff(int) time.Duration              { return time.Millisecond }
+func (r *testRoutes) GetLeaderID() uint64                       { return r.leaderID.Load() }
+func (r *testRoutes) IsUnavailable() bool                       { return false }
+func (r *testRoutes) GetWatchers() *watchers.List               { return &r.watchers }
+func (r *testRoutes) GetLoopCache() *LoopCache                  { return &r.loopCache }
 
 func moveLeader(table *Table, leaderID uint64) {
 	routes := table.routes.(*testRoutes)

@@ -17,10 +17,8 @@ type Routes interface {
 	FindPartition(partitionID uint64) Partition
 	// GetAddress returns "" for an unknown node.
 	GetAddress(nodeID uint64) string
-	// SelectOtherReplica returns a random replica, which is excludedID only if there is no other.
-	SelectOtherReplica(partitionID, excludedID uint64) uint64
-	// ObserveResponse caches the leaders that response names.
-	ObserveResponse(response *api.Response)
+	// WatchLeader makes the cache learn of a replacement of the partition's leader.
+	WatchLeader(partitionID uint64)
 	// CheckUsable returns an error once the client is closed or ctx has ended.
 	CheckUsable(ctx context.Context) error
 	// GetDeadline returns the deadline of ctx.

@@ -13,6 +13,8 @@ import javax.net.ssl.SSLException;
 final class Channels {
   private static final Metadata.Key<String> CLUSTER_IDENTITY_HEADER =
       Metadata.Key.of("handoffdb-cluster-identity", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> PRIORITY_HEADER =
+      Metadata.Key.of("handoffdb-priority", Metadata.ASCII_STRING_MARSHALLER);
   /** A connection that answers nothing is replaced after twice this time. */
   private static final long KEEPALIVE_SECONDS = 10;
 
@@ -25,6 +27,9 @@ final class Channels {
     Metadata headers = new Metadata();
     if (config.clusterIdentity != null) {
       headers.put(CLUSTER_IDENTITY_HEADER, config.clusterIdentity);
+    }
+    if (config.priority == Priority.BATCH) {
+      headers.put(PRIORITY_HEADER, "batch");
     }
     // No callback of this package blocks or runs application code, so none needs a thread pool.
     NettyChannelBuilder builder = NettyChannelBuilder.forTarget(address)

@@ -15,13 +15,16 @@ public final class ClientConfig {
   /** Null to accept any cluster. */
   final String clusterIdentity;
   final Duration transactionTimeout;
+  final Priority priority;
 
   private ClientConfig(
-      List<String> gateways, Path certsDirectory, String clusterIdentity, Duration timeout) {
+      List<String> gateways, Path certsDirectory, String clusterIdentity, Duration timeout,
+      Priority priority) {
     this.gateways = gateways;
     this.certsDirectory = certsDirectory;
     this.clusterIdentity = clusterIdentity;
     transactionTimeout = timeout;
+    this.priority = priority;
   }
 
   /** Returns the defaults for {@code gateways}, each a HOST:PORT. List those of all nodes. */
@@ -31,19 +34,19 @@ public final class ClientConfig {
     }
     return new ClientConfig(
         gateways.stream().map(String::strip).distinct().toList(), null, null,
-        Duration.ofSeconds(10));
+        Duration.ofSeconds(10), Priority.NORMAL);
   }
 
   /** Enables mutual TLS with the files ca.crt, tls.crt and tls.key of {@code directory}. */
   public ClientConfig withCertsDirectory(Path directory) {
     return new ClientConfig(
-        gateways, Objects.requireNonNull(directory), clusterIdentity, transactionTimeout);
+        gateways, Objects.requireNonNull(directory), clusterIdentity, transactionTimeout, priority);
   }
 
   /** Refuses the gateways of any cluster but that with {@code identity}. */
   public ClientConfig withClusterIdentity(String identity) {
     return new ClientConfig(
-        gateways, certsDirectory, Objects.requireNonNull(identity), transactionTimeout);
+        gateways, certsDirectory, Objects.requireNonNull(identity), transactionTimeout, priority);
   }
 
   /**
@@ -51,7 +54,15 @@ public final class ClientConfig {
    * is also how long the locks of a crashed client remain.
    */
   public ClientConfig withTransactionTimeout(Duration timeout) {
-    return new ClientConfig(gateways, certsDirectory, clusterIdentity, validateTimeout(timeout));
+    return new ClientConfig(
+        gateways, certsDirectory, clusterIdentity, validateTimeout(timeout), priority);
+  }
+
+  /** Sets the priority of all calls. Give payrolls, scans and bulk deletes a BATCH client. */
+  public ClientConfig withPriority(Priority priority) {
+    return new ClientConfig(
+        gateways, certsDirectory, clusterIdentity, transactionTimeout,
+        Objects.requireNonNull(priority));
   }
 
   static Duration validateTimeout(Duration timeout) {
