@@ -64,7 +64,7 @@ func (m *Machine) IsAwaitingReply(reply *api.RecoveryReply) bool {
 // RecordReply takes an awaited reply, unless it repeats one. isNewer is set if it brings a newer
 // descriptor. The caller must act on that, and then call ContinueAfterReply if the replica remains.
 func (m *Machine) RecordReply(fromNodeID uint64, reply *api.RecoveryReply) (isRecorded, isNewer bool) {
-	if previous := m.recovery.replies[fromNodeID]; previous != nil && m.recovery.lostVoters == nil &&
+	if previous := m.recovery.replies[fromNodeID]; previous != nil && !m.isRepeatingProbes() &&
 		(m.isCurrentReply(fromNodeID, previous) || !m.isCurrentReply(fromNodeID, reply)) {
 		return false, false
 	}
@@ -82,9 +82,9 @@ func (m *Machine) RecordReply(fromNodeID uint64, reply *api.RecoveryReply) (isRe
 
 // ContinueAfterReply ends the recovery or starts its next round, if a recorded reply allows that.
 func (m *Machine) ContinueAfterReply(reply *api.RecoveryReply, isNewer bool) {
-	if m.recovery.lostVoters != nil {
+	if m.isRepeatingProbes() {
 		m.advanceRecovery()
-	} else if unanswered := m.listUnansweredVoters(); isNewer || len(reply.Pending) > 0 || len(unanswered) == 0 || m.canEndRoundWithout(unanswered) {
+	} else if unanswered := m.listUnansweredVoters(); isNewer || len(reply.Pending) > 0 || len(unanswered) == 0 || m.hasQuorumWithout(unanswered) {
 		m.SendProbes()
 	}
 }

@@ -17,8 +17,8 @@ func (m *Machine) canOmitVoter() bool {
 	return len(m.recovery.newest.Voters) >= api.MaxVoterCount && api.DeriveQuorumPolicy(m.recovery.newest, m.listKnownLogs()).CanOmitVoter()
 }
 
-// canEndRoundWithout reports whether the current round has a quorum although unansweredIDs are missing.
-func (m *Machine) canEndRoundWithout(unansweredIDs []uint64) bool {
+// hasQuorumWithout reports whether the current round has a quorum although unansweredIDs are missing.
+func (m *Machine) hasQuorumWithout(unansweredIDs []uint64) bool {
 	if len(unansweredIDs) != 1 || !m.canOmitVoter() || slices.ContainsFunc(m.recovery.abandonedIDs, m.recovery.newest.HasReplica) {
 		return false
 	}
@@ -26,7 +26,18 @@ func (m *Machine) canEndRoundWithout(unansweredIDs []uint64) bool {
 	if m.service.GetView()[unansweredIDs[0]].IsHealthy() {
 		minTickCount = omitHealthyTickCount
 	}
+	return m.recovery.tickCount >= minTickCount
+}
+
+// mayHideCommitWithout reports whether a committed entry may be on omittedID and on voters with lost data only.
+func (m *Machine) mayHideCommitWithout(omittedID uint64) bool {
 	logs := m.listKnownLogs()
-	delete(logs, unansweredIDs[0])
-	return m.recovery.tickCount >= minTickCount && api.FindLostVoters(m.recovery.newest, logs) == nil
+	delete(logs, omittedID)
+	return api.FindLostVoters(m.recovery.newest, logs) != nil
+}
+
+// isRepeatingProbes reports whether the replies block the recovery, so that later ones replace them.
+// For the recovery, that is the same as if the earlier probes had been lost.
+func (m *Machine) isRepeatingProbes() bool {
+	return m.recovery.lostVoters != nil || m.recovery.isOmissionBlocked
 }

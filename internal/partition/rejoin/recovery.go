@@ -22,6 +22,9 @@ type recovery struct {
 	// lostVoters is set if the replies may all lack a committed entry. The voters are
 	// then asked again and again, since one may catch up or get its disk back.
 	lostVoters []uint64
+	// isOmissionBlocked is set if that holds only because one of five voters has not answered. The others
+	// are then asked again too, since one may catch up, or get its replica from a split.
+	isOmissionBlocked bool
 	// abandonedIDs are the nodes that an operator has declared permanently lost.
 	abandonedIDs []uint64
 	// lastIndex bounds the entries that an earlier run could have applied.
@@ -114,6 +117,7 @@ func (m *Machine) SendProbes() {
 
 // advanceRecovery ends the recovery if it can, and returns the nodes that have yet to answer.
 func (m *Machine) advanceRecovery() (unanswered []uint64) {
+	m.recovery.isOmissionBlocked = false
 	if known := m.service.Directory.GetRoute(m.partitionID).GetPartition(); known.GetGeneration() > m.recovery.newest.Generation {
 		m.recovery.newest = known
 	}
@@ -126,7 +130,10 @@ func (m *Machine) advanceRecovery() (unanswered []uint64) {
 		return m.listQueriedNodes()
 	}
 	unanswered, m.recovery.lostVoters = m.listUnansweredVoters(), nil
-	if m.canEndRoundWithout(unanswered) {
+	if m.hasQuorumWithout(unanswered) {
+		if m.recovery.isOmissionBlocked = m.mayHideCommitWithout(unanswered[0]); m.recovery.isOmissionBlocked {
+			return m.listQueriedNodes()
+		}
 		// Its reply to the first round must not be the floor, which no other voter might reach.
 		delete(m.recovery.replies, unanswered[0])
 		unanswered = nil
