@@ -23,6 +23,9 @@ const OwnerTags Feature = 4
 // SessionLeases puts the session in prepare records and status queries, and adds subscriptions to records.
 const SessionLeases Feature = 4
 
+// RaftFrames sends the usual Raft messages of all partitions to a node in one peer message.
+const RaftFrames Feature = 4
+
 // SplitOffRows keeps a replica that has missed a split until the new partitions have answered a
 // peerpb.RangeQuery, and lets an unsafe recovery give them its rows.
 const SplitOffRows Feature = 4

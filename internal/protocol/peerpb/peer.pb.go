@@ -55,6 +55,7 @@ type PeerMessage struct {
 	//	*PeerMessage_RecoveryRelay
 	//	*PeerMessage_RangeQuery
 	//	*PeerMessage_RangeReply
+	//	*PeerMessage_RaftFrame
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -320,6 +321,15 @@ func (x *PeerMessage) GetRangeReply() *RangeReply {
 	return nil
 }
 
+func (x *PeerMessage) GetRaftFrame() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_RaftFrame); ok {
+			return x.RaftFrame
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -428,6 +438,11 @@ type PeerMessage_RangeReply struct {
 	RangeReply *RangeReply `protobuf:"bytes,251,opt,name=range_reply,json=rangeReply,proto3,oneof"`
 }
 
+type PeerMessage_RaftFrame struct {
+	// Raft messages of any partitions, as a consensus.FrameWriter encodes them. partition_id is 0.
+	RaftFrame []byte `protobuf:"bytes,620,opt,name=raft_frame,json=raftFrame,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Body() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
@@ -475,6 +490,8 @@ func (*PeerMessage_RecoveryRelay) isPeerMessage_Body() {}
 func (*PeerMessage_RangeQuery) isPeerMessage_Body() {}
 
 func (*PeerMessage_RangeReply) isPeerMessage_Body() {}
+
+func (*PeerMessage_RaftFrame) isPeerMessage_Body() {}
 
 // A message of a recovery that a third node forwards around a cut link. Builds
 // without format version 3 ignore it.
@@ -1984,7 +2001,7 @@ var File_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11peerpb/peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\x0flogpb/log.proto\"\xb5\v\n" +
+	"\x11peerpb/peer.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\x0flogpb/log.proto\"\xd7\v\n" +
 	"\vPeerMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12,\n" +
 	"\x04raft\x18\x02 \x01(\v2\x16.handoffdb.RaftMessageH\x00R\x04raft\x12%\n" +
@@ -2018,7 +2035,9 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\vrange_query\x18\xfa\x01 \x01(\v2\x15.handoffdb.RangeQueryH\x00R\n" +
 	"rangeQuery\x129\n" +
 	"\vrange_reply\x18\xfb\x01 \x01(\v2\x15.handoffdb.RangeReplyH\x00R\n" +
-	"rangeReplyB\x06\n" +
+	"rangeReply\x12 \n" +
+	"\n" +
+	"raft_frame\x18\xec\x04 \x01(\fH\x00R\traftFrameB\x06\n" +
 	"\x04body\"\xd2\x01\n" +
 	"\rRecoveryRelay\x12%\n" +
 	"\x0edestination_id\x18\x01 \x01(\x04R\rdestinationId\x12.\n" +
@@ -2281,6 +2300,7 @@ func file_peerpb_peer_proto_init() {
 		(*PeerMessage_RecoveryRelay)(nil),
 		(*PeerMessage_RangeQuery)(nil),
 		(*PeerMessage_RangeReply)(nil),
+		(*PeerMessage_RaftFrame)(nil),
 	}
 	file_peerpb_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*RecoveryRelay_Probe)(nil),

@@ -645,6 +645,22 @@ func (m *PeerMessage_RangeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *PeerMessage_RaftFrame) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerMessage_RaftFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.RaftFrame)
+	copy(dAtA[i:], m.RaftFrame)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RaftFrame)))
+	i--
+	dAtA[i] = 0x26
+	i--
+	dAtA[i] = 0xe2
+	return len(dAtA) - i, nil
+}
 func (m *RecoveryRelay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2419,6 +2435,16 @@ func (m *PeerMessage_RangeReply) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *PeerMessage_RaftFrame) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.RaftFrame)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *RecoveryRelay) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3976,6 +4002,39 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Body = &PeerMessage_RangeReply{RangeReply: v}
 			}
+			iNdEx = postIndex
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaftFrame", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Body = &PeerMessage_RaftFrame{RaftFrame: v}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8336,6 +8395,38 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Body = &PeerMessage_RangeReply{RangeReply: v}
 			}
+			iNdEx = postIndex
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaftFrame", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Body = &PeerMessage_RaftFrame{RaftFrame: v}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
