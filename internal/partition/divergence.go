@@ -26,12 +26,14 @@ func (r *replica) checkHistory(peerID uint64, history *logpb.History) bool {
 	return false
 }
 
-// needsHistory is false between voters, which were compared in a recovery or before a promotion.
+// needsHistory is false between voters, which were compared in a recovery or before a promotion. A recovery
+// may have omitted one of five voters, so a leader of those compares each until its first acknowledgement.
 func (r *replica) needsHistory(message consensus.Message) bool {
 	switch message.GetKind() {
 	case consensus.KindAppend, consensus.KindHeartbeat:
 		if r.leader != nil {
-			return !r.descriptor.HasVoter(message.GetTo()) || r.leader.getFollower(message.GetTo()).IsRecovering()
+			return !r.descriptor.HasVoter(message.GetTo()) || r.leader.getFollower(message.GetTo()).IsRecovering() ||
+				r.descriptor.NeedsRecoveryCounts() && r.group.GetMatchIndex(message.GetTo()) == 0
 		}
 	case consensus.KindAppendResponse, consensus.KindHeartbeatResponse:
 		return r.rejoin.MustAnswerWithHistory()
@@ -47,7 +49,14 @@ func (r *replica) checkRaftHistory(peerID uint64, message consensus.Message, his
 	if !r.checkSenderGeneration(message.GetTerm() - message.GetTerm()%api.GenerationsPerUnsafeRecovery) {
 		return false
 	}
-	return r.rejoin.CheckLeader(peerID, message, history) && r.checkHistory(peerID, history)
+	if !r.rejoin.CheckLeader(peerID, message, history) || !r.checkHistory(peerID, history) {
+		return false
+	}
+	if r.group.ContradictsCommittedEntry(message) {
+		r.stopForDivergence(r.descriptor.Generation).rejoin.SendProbe(peerID)
+		return false
+	}
+	return true
 }
 
 // stopForDivergence replaces the replica by one whose recovery is blocked. generation is that of the other log.

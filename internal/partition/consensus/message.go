@@ -112,6 +112,17 @@ func (g *Group) NewAppend(toNodeID, previousIndex uint64, entries []raftlog.Entr
 	}
 }
 
+// ContradictsCommittedEntry reports whether message is a current leader's append that follows another
+// entry than this log has committed at that index. Only a majority with old disks elects such a leader.
+func (g *Group) ContradictsCommittedEntry(message Message) bool {
+	if message.kind != KindAppend || message.term < g.log.Term || message.index > g.log.Commit {
+		return false
+	}
+	// Either log may have dropped the entry, and then has 0 for its term.
+	term := g.log.GetTerm(message.index)
+	return term != message.logTerm && term != 0 && message.logTerm != 0
+}
+
 // NewHeartbeatResponse answers no particular heartbeat, and so confirms no leadership.
 func (g *Group) NewHeartbeatResponse(leaderID uint64) Message {
 	return Message{kind: KindHeartbeatResponse, from: g.nodeID, to: leaderID, term: g.log.Term}

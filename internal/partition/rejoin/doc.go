@@ -56,6 +56,7 @@
 // until an unsafe recovery:
 //
 //   - A replica that finds a conflict with its own state.
+//   - A replica whose committed entry a current leader's append contradicts.
 //   - A leader whose log lacks a descriptor from the directory.
 //   - A replica that has served after an unsafe recovery replaced its log, which shows in a later
 //     clock or in a point that the recovered descriptor does not list.

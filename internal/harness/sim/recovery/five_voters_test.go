@@ -66,3 +66,39 @@ func TestFiveVotersServeChildThatTwoHaveMissedAfterCrashOfAllWithOneDead(t *test
 		s.RequireValue(s.Store, sim.FirstKey, "paid")
 	})
 }
+
+// Nodes 2 and 3 are rolled back to what nodes 4 and 5 know of them, and recover without node 1. That
+// looks like their restart beside a dead node, so only the return of node 1 can show the loss.
+func TestOmittedVoterReportsDivergence(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewFiveVoterConfig(), 20, func(s *sim.Script) {
+		s.TransferLeader(1, uint64(s.DrawInt(1, 3)))
+		s.WaitUntilConverged()
+		cut := s.Network.AddFilter(false, func(p *sim.Packet) bool { return p.InvolvesEndpoint(4) || p.InvolvesEndpoint(5) })
+		s.SleepFor(100 * time.Millisecond)
+		oldDisks := []*sim.DiskImage{s.CopyDisk(2), s.CopyDisk(3)}
+		for range s.DrawInt(1, 5) {
+			s.PutValue(sim.FirstKey, "paid")
+		}
+		s.SleepFor(time.Second)
+		isolation := s.Network.AddFilter(false, func(p *sim.Packet) bool { return p.InvolvesEndpoint(1) })
+		restarted := s.Machines[1:s.DrawInt(3, 5)]
+		for _, m := range restarted {
+			m.CrashProcess(sim.CrashKill)
+		}
+		s.Network.RemoveFilter(cut)
+		s.GetMachine(2).RestartFrom(oldDisks[0])
+		s.GetMachine(3).RestartFrom(oldDisks[1])
+		for _, m := range restarted {
+			m.StartProcess()
+		}
+		s.SleepFor(s.DrawDuration(2*time.Second, 4*time.Second))
+		for range s.DrawInt(0, 8) {
+			s.PutValue([]byte("b"), "later")
+		}
+		s.Network.RemoveFilter(isolation)
+		s.SleepFor(sim.SettleDuration)
+		s.RequireLossReported(sim.FirstKey)
+		s.AcceptReportedLoss()
+	})
+}
