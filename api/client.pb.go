@@ -2202,7 +2202,12 @@ type RangeRead struct {
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// Maximum row count. 0 means MaxPageRows.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The page is the last of the range, and has its rows in descending order.
+	Reverse bool `protobuf:"varint,700,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// Only in a Statement: deletes the page's rows instead of returning them. A resent
+	// statement may delete further rows of the range.
+	Delete        bool `protobuf:"varint,701,opt,name=delete,proto3" json:"delete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2256,6 +2261,20 @@ func (x *RangeRead) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *RangeRead) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *RangeRead) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
 }
 
 type Value struct {
@@ -2368,10 +2387,12 @@ type ReadResult struct {
 	// early at MaxPageBytes.
 	Values []*Value `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
 	Rows   []*Row   `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	// If not empty, the page covers [start, resume_key) only.
-	ResumeKey     []byte `protobuf:"bytes,3,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not empty, the page covers [start, resume_key) only, or [resume_key, end) in reverse.
+	ResumeKey []byte `protobuf:"bytes,3,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// RangeRead.reverse and RangeRead.delete were observed. A node of format version 3 ignores them.
+	HasRangeOptions bool `protobuf:"varint,700,opt,name=has_range_options,json=hasRangeOptions,proto3" json:"has_range_options,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
@@ -2423,6 +2444,13 @@ func (x *ReadResult) GetResumeKey() []byte {
 		return x.ResumeKey
 	}
 	return nil
+}
+
+func (x *ReadResult) GetHasRangeOptions() bool {
+	if x != nil {
+		return x.HasRangeOptions
+	}
+	return false
 }
 
 // Locks and buffers mutations, then locks and reads keys and range. Answered
@@ -2892,9 +2920,13 @@ type Outcome struct {
 	// query would find the transaction expired. It can still commit if it is a new one. Never logged.
 	MayLackRecord bool `protobuf:"varint,8,opt,name=may_lack_record,json=mayLackRecord,proto3" json:"may_lack_record,omitempty"`
 	// If prepared, in the answer to Status: TransactionRecord.loss_counts. Never logged.
-	LossCounts    []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LossCounts []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
+	// With ABORT_CAUSE_CONDITION_FAILED: the partition's further keys whose condition, floor or ceiling
+	// failed, and the keys of Commit.conditions without any failure. Both end at MaxConditionReportBytes.
+	OtherFailedKeys [][]byte `protobuf:"bytes,700,rep,name=other_failed_keys,json=otherFailedKeys,proto3" json:"other_failed_keys,omitempty"`
+	PassedKeys      [][]byte `protobuf:"bytes,701,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -2986,6 +3018,20 @@ func (x *Outcome) GetMayLackRecord() bool {
 func (x *Outcome) GetLossCounts() []uint64 {
 	if x != nil {
 		return x.LossCounts
+	}
+	return nil
+}
+
+func (x *Outcome) GetOtherFailedKeys() [][]byte {
+	if x != nil {
+		return x.OtherFailedKeys
+	}
+	return nil
+}
+
+func (x *Outcome) GetPassedKeys() [][]byte {
+	if x != nil {
+		return x.PassedKeys
 	}
 	return nil
 }
@@ -4079,23 +4125,26 @@ const file_client_proto_rawDesc = "" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"for_update\x18\x02 \x01(\bR\tforUpdate\"I\n" +
+	"for_update\x18\x02 \x01(\bR\tforUpdate\"}\n" +
 	"\tRangeRead\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"3\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x19\n" +
+	"\areverse\x18\xbc\x05 \x01(\bR\areverse\x12\x17\n" +
+	"\x06delete\x18\xbd\x05 \x01(\bR\x06delete\"3\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"y\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa6\x01\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x06values\x18\x01 \x03(\v2\x10.handoffdb.ValueR\x06values\x12\"\n" +
 	"\x04rows\x18\x02 \x03(\v2\x0e.handoffdb.RowR\x04rows\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x03 \x01(\fR\tresumeKey\"\xc8\x01\n" +
+	"resume_key\x18\x03 \x01(\fR\tresumeKey\x12+\n" +
+	"\x11has_range_options\x18\xbc\x05 \x01(\bR\x0fhasRangeOptions\"\xc8\x01\n" +
 	"\tStatement\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x121\n" +
 	"\tmutations\x18\x02 \x03(\v2\x13.handoffdb.MutationR\tmutations\x12&\n" +
@@ -4135,7 +4184,7 @@ const file_client_proto_rawDesc = "" +
 	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
 	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\x127\n" +
 	"\x17subscriber_partition_id\x18\xda\x04 \x01(\x04R\x15subscriberPartitionIdB\r\n" +
-	"\v_loss_count\"\xd1\x02\n" +
+	"\v_loss_count\"\xa0\x03\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\"\n" +
@@ -4146,7 +4195,10 @@ const file_client_proto_rawDesc = "" +
 	"\rabort_receipt\x18\a \x01(\x06R\fabortReceipt\x12&\n" +
 	"\x0fmay_lack_record\x18\b \x01(\bR\rmayLackRecord\x12 \n" +
 	"\vloss_counts\x18\xc8\x01 \x03(\x04R\n" +
-	"lossCounts\"\x85\x01\n" +
+	"lossCounts\x12+\n" +
+	"\x11other_failed_keys\x18\xbc\x05 \x03(\fR\x0fotherFailedKeys\x12 \n" +
+	"\vpassed_keys\x18\xbd\x05 \x03(\fR\n" +
+	"passedKeys\"\x85\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x05range\x12\x1f\n" +

@@ -121,6 +121,9 @@ func validateDetachedStatement(statement *api.Statement) error {
 		}
 		size += getRowSize(read.Key, nil)
 	}
+	if len(statement.Keys) > 0 && statement.Range.GetDelete() {
+		return newInvalidError("statement both reads keys and deletes a range, expected one of them")
+	}
 	if len(statement.Keys) > api.MaxPageRows {
 		return newInvalidError("statement reads %d keys, expected at most %d", len(statement.Keys), api.MaxPageRows)
 	}
@@ -148,8 +151,8 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 		p.reads = append(p.reads, pendingRead{read, &values[index]})
 	}
 	pending := &pendingPage{bounds: statement.Range}
-	if bounds := statement.Range; bounds != nil && api.IsBeforeEnd(bounds.Start, bounds.End) {
-		p, err := t.ensureParticipant(ctx, bounds.Start)
+	if bounds := statement.Range; bounds != nil && !bounds.IsEmpty() {
+		p, err := t.ensureParticipant(ctx, bounds.GetFirstKey())
 		if err != nil {
 			return nil, err
 		}
@@ -166,10 +169,7 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 	if err := t.exchangeWithParticipants(ctx); err != nil {
 		return nil, err
 	}
-	result := &api.ReadResult{Rows: pending.result.rows}
-	if !pending.result.isLast(statement.Range.GetEnd()) {
-		result.ResumeKey = pending.result.end
-	}
+	result := pending.result.convertToResult(statement.Range)
 	for _, value := range values {
 		result.Values = append(result.Values, &api.Value{Found: value.Found, Value: value.Value})
 	}

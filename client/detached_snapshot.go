@@ -47,15 +47,11 @@ func (c *Client) ScanDetachedSnapshot(ctx context.Context, token SnapshotToken, 
 	if err := s.validateRange(bounds.Start, bounds.End); err != nil || !api.IsBeforeEnd(bounds.Start, bounds.End) {
 		return &api.ReadResult{}, err
 	}
-	first, _, err := c.readLimitedPage(ctx, s.view, bounds)
+	first, err := c.readPage(ctx, s.view, bounds)
 	if err != nil {
 		return nil, err
 	}
-	result := &api.ReadResult{Rows: first.rows}
-	if !first.isLast(bounds.End) {
-		result.ResumeKey = first.end
-	}
-	return result, nil
+	return first.convertToResult(bounds), nil
 }
 
 // CloseDetachedSnapshot is Snapshot.Close for the snapshot of token. It may be repeated.

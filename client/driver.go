@@ -148,8 +148,7 @@ func (p *participant) newStatement() *api.Statement {
 		keyBytes += len(read.request.Key)
 	}
 	if p.page != nil {
-		start, end := p.span.ClampRange(p.page.bounds.Start, p.page.bounds.End)
-		statement.Range = &api.RangeRead{Start: start, End: end, Limit: p.page.bounds.Limit}
+		statement.Range = p.page.bounds.GetPartInside(p.span)
 	}
 	return statement
 }
@@ -288,6 +287,9 @@ func (t *Txn) handleStatementResponse(p *participant, statement *api.Statement, 
 	result := response.Result
 	if valueCount := len(result.GetValues()); response.Epoch == 0 || valueCount > len(statement.Keys) || valueCount == 0 && len(statement.Keys) > 0 {
 		return errMalformedResponse
+	}
+	if statement.Range.HasOptions() != result.GetHasRangeOptions() {
+		return errRangeOptionsIgnored
 	}
 	p.epoch, t.isStarted = response.Epoch, true
 	t.refreshLossCount(p, response)

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -123,6 +125,22 @@ func newInvalidError(format string, arguments ...any) error {
 // condition, floor or ceiling on Key failed.
 type ConditionError struct {
 	Key []byte
+	// OtherFailedKeys and PassedKeys describe the further conditions on the partition of Key, for up to
+	// 4 KiB of keys. PassedKeys has those of Insert and the Require operations, if nothing failed for them.
+	OtherFailedKeys, PassedKeys [][]byte
+}
+
+// HasFailed reports whether a condition, floor or ceiling on key is known to have failed.
+func (e *ConditionError) HasFailed(key []byte) bool {
+	return bytes.Equal(e.Key, key) || containsKey(e.OtherFailedKeys, key)
+}
+
+// HasPassed reports whether the conditions on key are known to have held. For a key on another
+// partition than Key, both HasPassed and HasFailed are false.
+func (e *ConditionError) HasPassed(key []byte) bool { return containsKey(e.PassedKeys, key) }
+
+func containsKey(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(listed []byte) bool { return bytes.Equal(listed, key) })
 }
 
 func (e *ConditionError) Error() string { return fmt.Sprintf("condition on key %q failed", e.Key) }
@@ -145,7 +163,7 @@ func convertAbortedOutcome(id TransactionID, outcome *api.Outcome) error {
 	cause := ErrSettled
 	switch outcome.Cause {
 	case api.AbortCause_ABORT_CAUSE_CONDITION_FAILED:
-		return &ConditionError{outcome.Key}
+		return &ConditionError{outcome.Key, outcome.OtherFailedKeys, outcome.PassedKeys}
 	case api.AbortCause_ABORT_CAUSE_INVALID_ADD:
 		return newInvalidError("value of key %q is not an integer or is too long, the sum overflows, "+
 			"or the values that Add changes on its partition exceed the limit of %d MiB per commit", outcome.Key, api.MaxAddedBytes>>20)
@@ -201,5 +219,7 @@ func convertValidationError(err error) error {
 	}
 	return &InvalidError{err.Error()}
 }
+
+var errRangeOptionsIgnored = &InvalidError{"a node's build has no reverse scans and range deletes; upgrade all nodes first"}
 
 var errMalformedResponse = errors.New("node sent a response that does not match the request")

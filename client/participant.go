@@ -75,7 +75,7 @@ type pendingRead struct {
 }
 
 type pendingPage struct {
-	// bounds starts inside the participant's span, and may end beyond it.
+	// The first key of bounds is inside the participant's span.
 	bounds *api.RangeRead
 	result page
 }
@@ -202,7 +202,7 @@ func (p *participant) clonePart(span *api.Descriptor) *participant {
 	// An unanswered statement may have executed before the split. Its writes are
 	// still in buffer, and repeating them later changes nothing.
 	part.isFlushing = p.isFlushing && len(part.buffer) > 0
-	if p.page != nil && span.ContainsKey(p.page.bounds.Start) {
+	if p.page != nil && span.ContainsKey(p.page.bounds.GetFirstKey()) {
 		part.page = p.page
 	}
 	return part

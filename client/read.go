@@ -8,26 +8,28 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// page holds all rows from the start of a range read up to end.
+// page holds all rows of a range read before boundary.
 type page struct {
-	rows []*api.Row
-	end  []byte
+	rows     []*api.Row
+	boundary []byte
 }
 
 func newPage(bounds *api.RangeRead, result *api.ReadResult) page {
-	if resumeKey := result.GetResumeKey(); len(resumeKey) > 0 {
-		return page{result.Rows, resumeKey}
-	}
-	return page{result.GetRows(), bounds.End}
+	return page{result.GetRows(), bounds.GetPageBoundary(result.GetResumeKey())}
 }
 
-// isLast reports whether the page reaches end.
-func (p page) isLast(end []byte) bool { return len(p.end) == 0 || !api.IsBeforeEnd(p.end, end) }
+// convertToResult returns the page as the first of bounds.
+func (p page) convertToResult(bounds *api.RangeRead) *api.ReadResult {
+	if bounds.EndsAt(p.boundary) {
+		return &api.ReadResult{Rows: p.rows}
+	}
+	return &api.ReadResult{Rows: p.rows, ResumeKey: p.boundary}
+}
 
-// yieldPages yields the rows of [start, end), which it fetches with readPage.
-func yieldPages(start, end []byte, yield func(Row, error) bool, readPage func(start []byte) (page, error)) {
-	for isLast := !api.IsBeforeEnd(start, end); !isLast; {
-		current, err := readPage(start)
+// yieldPages yields the rows of bounds. readPage returns the first page of the unread part.
+func yieldPages(bounds *api.RangeRead, yield func(Row, error) bool, readPage func(unread *api.RangeRead) (page, error)) {
+	for isLast := bounds.IsEmpty(); !isLast; {
+		current, err := readPage(bounds)
 		if err != nil {
 			yield(Row{}, err)
 			return
@@ -37,7 +39,7 @@ func yieldPages(start, end []byte, yield func(Row, error) bool, readPage func(st
 				return
 			}
 		}
-		start, isLast = current.end, current.isLast(end)
+		isLast, bounds = bounds.EndsAt(current.boundary), bounds.GetPartAfter(current.boundary)
 	}
 }
 
@@ -58,8 +60,12 @@ func (c *Client) Get(ctx context.Context, key []byte) (value []byte, found bool,
 // yielded last. Scan takes no locks, and must finish within the transaction timeout
 // unless Config.RenewSnapshots is set.
 func (c *Client) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, error] {
+	return c.scanRange(ctx, &api.RangeRead{Start: start, End: end})
+}
+
+func (c *Client) scanRange(ctx context.Context, bounds *api.RangeRead) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		if err := api.ValidateRange(start, end); err != nil {
+		if err := api.ValidateRange(bounds.Start, bounds.End); err != nil {
 			yield(Row{}, convertValidationError(err))
 			return
 		}
@@ -69,32 +75,29 @@ func (c *Client) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, err
 				snapshot.Close()
 			}
 		}()
-		yieldPages(start, end, yield, func(pageStart []byte) (page, error) {
+		yieldPages(bounds, yield, func(unread *api.RangeRead) (page, error) {
 			if snapshot == nil {
-				only, isComplete, err := c.tryReadSinglePage(ctx, start, end)
+				only, isComplete, err := c.tryReadSinglePage(ctx, bounds)
 				if err != nil || isComplete {
 					return only, err
 				}
-				if snapshot, err = c.OpenSnapshot(ctx, start, end); err != nil {
+				if snapshot, err = c.OpenSnapshot(ctx, bounds.Start, bounds.End); err != nil {
 					return page{}, err
 				}
 			}
-			return c.readPage(ctx, snapshot.view, pageStart, end)
+			return c.readPage(ctx, snapshot.view, unread)
 		})
 	}
 }
 
-// tryReadSinglePage reads [start, end) if one linearizable Read can cover it.
-func (c *Client) tryReadSinglePage(ctx context.Context, start, end []byte) (only page, isComplete bool, err error) {
-	span, err := c.router.Lookup(ctx, start, 0)
-	if err != nil {
+// tryReadSinglePage reads bounds if one linearizable Read can cover it.
+func (c *Client) tryReadSinglePage(ctx context.Context, bounds *api.RangeRead) (only page, isComplete bool, err error) {
+	span, err := c.router.Lookup(ctx, bounds.Start, 0)
+	if err != nil || !bytes.Equal(bounds.GetPartInside(span).End, bounds.End) {
 		return page{}, false, err
 	}
-	if _, clampedEnd := span.ClampRange(start, end); !bytes.Equal(clampedEnd, end) {
-		return page{}, false, nil
-	}
-	only, err = c.readPage(ctx, readView{}, start, end)
-	return only, only.isLast(end), err
+	only, err = c.readPage(ctx, readView{}, bounds)
+	return only, bounds.EndsAt(only.boundary), err
 }
 
 func (c *Client) readKey(ctx context.Context, view readView, key []byte) (value []byte, found bool, err error) {
@@ -111,21 +114,22 @@ func (c *Client) readKey(ctx context.Context, view readView, key []byte) (value 
 	return result.Values[0].Value, result.Values[0].Found, nil
 }
 
-// readPage reads the first page of [start, end).
-func (c *Client) readPage(ctx context.Context, view readView, start, end []byte) (page, error) {
-	first, _, err := c.readLimitedPage(ctx, view, &api.RangeRead{Start: start, End: end})
+// readPage reads the first page of bounds.
+func (c *Client) readPage(ctx context.Context, view readView, bounds *api.RangeRead) (page, error) {
+	first, _, err := c.readPartitionPage(ctx, view, bounds)
 	return first, err
 }
 
-// readLimitedPage reads the first page of requested. spanEnd is the end of that range on
-// the page's partition.
-func (c *Client) readLimitedPage(ctx context.Context, view readView, requested *api.RangeRead) (first page, spanEnd []byte, err error) {
-	bounds := &api.RangeRead{Limit: requested.Limit}
-	result, err := c.executeRead(ctx, view, requested.Start, func(span *api.Descriptor) *api.Read {
-		bounds.Start, bounds.End = span.ClampRange(requested.Start, requested.End)
-		return &api.Read{Range: bounds}
+// readPartitionPage is readPage, and also returns the part of bounds on the page's partition.
+func (c *Client) readPartitionPage(ctx context.Context, view readView, bounds *api.RangeRead) (first page, part *api.RangeRead, err error) {
+	result, err := c.executeRead(ctx, view, bounds.GetFirstKey(), func(span *api.Descriptor) *api.Read {
+		part = bounds.GetPartInside(span)
+		return &api.Read{Range: part}
 	})
-	return newPage(bounds, result), bounds.End, err
+	if err == nil && bounds.HasOptions() != result.GetHasRangeOptions() {
+		err = errRangeOptionsIgnored
+	}
+	return newPage(part, result), part, err
 }
 
 // executeRead sends the Read that newRead builds to the partition of key.

@@ -40,7 +40,10 @@ type logEntry struct {
 // page can be divided after a split.
 type loggedPage struct {
 	start, end []byte
-	rows       []loggedRow
+	// rows ascends by key.
+	rows []loggedRow
+	// isDeleted is set for a range delete, which has returned no rows. Its replay deletes those that exist then.
+	isDeleted bool
 }
 
 type loggedRow struct {
@@ -63,11 +66,15 @@ func (t *Txn) logStatement(p *participant, statement *api.Statement, result *api
 		t.logBytes += getRowSize(statement.Keys[index].Key, nil) + sha256.Size
 	}
 	if statement.Range != nil {
-		logged := &loggedPage{start: statement.Range.Start, end: newPage(statement.Range, result).end}
+		covered := statement.Range.GetCoveredPart(result.GetResumeKey())
+		logged := &loggedPage{start: covered.Start, end: covered.End, isDeleted: covered.Delete}
 		t.logBytes += len(logged.start) + len(logged.end) + sha256.Size
 		for _, row := range result.GetRows() {
 			logged.rows = append(logged.rows, loggedRow{bytes.Clone(row.Key), sha256.Sum256(row.Value)})
 			t.logBytes += getRowSize(row.Key, nil) + sha256.Size
+		}
+		if covered.Reverse {
+			slices.Reverse(logged.rows)
 		}
 		p.log = append(p.log, logEntry{page: logged})
 	}
@@ -86,7 +93,7 @@ func filterLog(log []logEntry, span *api.Descriptor) (kept []logEntry) {
 		case entry.mutation != nil && span.ContainsKey(entry.mutation.Key), entry.read != nil && span.ContainsKey(entry.read.Key):
 			kept = append(kept, entry)
 		case entry.page != nil && span.Overlaps(entry.page.start, entry.page.end):
-			part := &loggedPage{rows: filterByKey(entry.page.rows, span, func(row loggedRow) []byte { return row.key })}
+			part := &loggedPage{isDeleted: entry.page.isDeleted, rows: filterByKey(entry.page.rows, span, func(row loggedRow) []byte { return row.key })}
 			part.start, part.end = span.ClampRange(entry.page.start, entry.page.end)
 			kept = append(kept, logEntry{page: part})
 		}
@@ -113,7 +120,7 @@ func newReplayStatement(replay []logEntry) *api.Statement {
 		statement.Mutations = append(statement.Mutations, replay[0].mutation)
 	}
 	if len(replay) > 0 && replay[0].page != nil {
-		statement.Range = &api.RangeRead{Start: replay[0].page.start, End: replay[0].page.end}
+		statement.Range = &api.RangeRead{Start: replay[0].page.start, End: replay[0].page.end, Delete: replay[0].page.isDeleted}
 	}
 	for ; len(replay) > 0 && replay[0].read != nil && len(statement.Keys) < api.MaxPageRows; replay = replay[1:] {
 		statement.Keys = append(statement.Keys, replay[0].read)
@@ -135,7 +142,7 @@ func (t *Txn) advanceReplay(p *participant, statement *api.Statement, result *ap
 		return nil
 	}
 	logged, actual := p.replay[0].page, newPage(statement.Range, result)
-	coveredCount := slices.IndexFunc(logged.rows, func(row loggedRow) bool { return !api.IsBeforeEnd(row.key, actual.end) })
+	coveredCount := slices.IndexFunc(logged.rows, func(row loggedRow) bool { return !api.IsBeforeEnd(row.key, actual.boundary) })
 	if coveredCount < 0 {
 		coveredCount = len(logged.rows)
 	}
@@ -145,10 +152,10 @@ func (t *Txn) advanceReplay(p *participant, statement *api.Statement, result *ap
 	switch {
 	case !isEqual:
 		return &AbortedError{t.id, fmt.Errorf("%w: range [%q, %q) has changed", ErrContextLost, logged.start, logged.end)}
-	case actual.isLast(logged.end):
+	case statement.Range.EndsAt(actual.boundary):
 		p.replay = p.replay[1:]
 	default:
-		p.replay[0].page = &loggedPage{actual.end, logged.end, logged.rows[coveredCount:]}
+		p.replay[0].page = &loggedPage{actual.boundary, logged.end, logged.rows[coveredCount:], logged.isDeleted}
 	}
 	return nil
 }

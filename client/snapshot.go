@@ -78,16 +78,25 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) (value []byte, found boo
 // Scan yields the rows of [start, end), which must be inside the snapshot's range,
 // in key order. An error is yielded last.
 func (s *Snapshot) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, error] {
+	return s.scanRange(ctx, &api.RangeRead{Start: start, End: end})
+}
+
+// ScanReverse is Scan in descending key order.
+func (s *Snapshot) ScanReverse(ctx context.Context, start, end []byte) iter.Seq2[Row, error] {
+	return s.scanRange(ctx, &api.RangeRead{Start: start, End: end, Reverse: true})
+}
+
+func (s *Snapshot) scanRange(ctx context.Context, bounds *api.RangeRead) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		if err := s.validateRange(start, end); err != nil {
+		if err := s.validateRange(bounds.Start, bounds.End); err != nil {
 			yield(Row{}, err)
 			return
 		}
-		yieldPages(start, end, yield, func(start []byte) (page, error) {
+		yieldPages(bounds, yield, func(unread *api.RangeRead) (page, error) {
 			if s.isClosed.Load() {
 				return page{}, ErrSnapshotExpired
 			}
-			return s.client.readPage(ctx, s.view, start, end)
+			return s.client.readPage(ctx, s.view, unread)
 		})
 	}
 }

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"iter"
 	"slices"
 	"time"
 
@@ -14,9 +12,6 @@ const (
 	// maxBufferedBytes is the size at which buffered writes are flushed. It bounds
 	// the client's memory and the size of a statement.
 	maxBufferedBytes = 512 << 10
-	// firstPageRows bounds the first page of Txn.Scan, so that a caller that stops
-	// early has locked few rows beyond those that it saw.
-	firstPageRows = 256
 )
 
 // errEnded is the result of using a transaction after Rollback.
@@ -169,41 +164,6 @@ func (t *Txn) readKeys(ctx context.Context, keys [][]byte, forUpdate bool) ([]Va
 		return nil, err
 	}
 	return values, nil
-}
-
-// Scan yields the rows of [start, end) in key order, and locks the range against
-// writes and inserts. An empty end is unbounded. An error is yielded last. Rows are
-// fetched in pages, so a write during the iteration may not be reflected in it.
-func (t *Txn) Scan(ctx context.Context, start, end []byte) iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
-		if t.err != nil {
-			yield(Row{}, t.err)
-			return
-		}
-		if err := t.validateRangeAccess(start, end); err != nil {
-			yield(Row{}, t.failCall(err))
-			return
-		}
-		limit := uint32(firstPageRows)
-		yieldPages(start, end, yield, func(start []byte) (page, error) {
-			defer func() { limit = api.MaxPageRows }()
-			return t.readPage(ctx, &api.RangeRead{Start: bytes.Clone(start), End: bytes.Clone(end), Limit: limit})
-		})
-	}
-}
-
-func (t *Txn) readPage(ctx context.Context, bounds *api.RangeRead) (page, error) {
-	if t.err != nil {
-		return page{}, t.err
-	}
-	p, err := t.ensureParticipant(ctx, bounds.Start)
-	if err != nil {
-		return page{}, err
-	}
-	pending := &pendingPage{bounds: bounds}
-	p.page = pending
-	err = t.executeStatements(ctx)
-	return pending.result, err
 }
 
 // Put sets key to value. It copies both. The write is buffered, and takes its lock

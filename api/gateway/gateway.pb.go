@@ -162,7 +162,7 @@ func (x Operation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Operation_Kind.Descriptor instead.
 func (Operation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{12, 0}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type BeginRequest struct {
@@ -377,7 +377,10 @@ type ExecuteRequest struct {
 	Writes []*Write               `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	Reads  []*Read                `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	// Reads and locks the first page of a range.
-	Scan          *Range `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	Scan *Range `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	// Deletes the rows of that page instead of returning them. A resent request may also
+	// delete rows of the range beyond the resume_key of its first copy.
+	DeleteScanned bool `protobuf:"varint,5,opt,name=delete_scanned,json=deleteScanned,proto3" json:"delete_scanned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +441,13 @@ func (x *ExecuteRequest) GetScan() *Range {
 		return x.Scan
 	}
 	return nil
+}
+
+func (x *ExecuteRequest) GetDeleteScanned() bool {
+	if x != nil {
+		return x.DeleteScanned
+	}
+	return false
 }
 
 type ExecuteResponse struct {
@@ -631,7 +641,9 @@ type Range struct {
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// Maximum row count. 0 is unlimited, but a page has at most 4,096 rows.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Reads in descending order. A resume_key is then the end of the rest of the range.
+	Reverse       bool `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +697,13 @@ func (x *Range) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *Range) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
 }
 
 type Value struct {
@@ -881,6 +900,62 @@ func (*CommitResponse) Descriptor() ([]byte, []int) {
 	return file_gateway_gateway_proto_rawDescGZIP(), []int{11}
 }
 
+// The trailer handoffdb-conditions-bin of FAILED_PRECONDITION. It describes the partition of
+// handoffdb-key-bin, for up to 4 KiB of keys.
+type ConditionReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The further keys whose condition, floor or ceiling failed.
+	OtherFailedKeys [][]byte `protobuf:"bytes,1,rep,name=other_failed_keys,json=otherFailedKeys,proto3" json:"other_failed_keys,omitempty"`
+	// The keys of INSERT and REQUIRE operations whose conditions all held.
+	PassedKeys    [][]byte `protobuf:"bytes,2,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionReport) Reset() {
+	*x = ConditionReport{}
+	mi := &file_gateway_gateway_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionReport) ProtoMessage() {}
+
+func (x *ConditionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionReport.ProtoReflect.Descriptor instead.
+func (*ConditionReport) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ConditionReport) GetOtherFailedKeys() [][]byte {
+	if x != nil {
+		return x.OtherFailedKeys
+	}
+	return nil
+}
+
+func (x *ConditionReport) GetPassedKeys() [][]byte {
+	if x != nil {
+		return x.PassedKeys
+	}
+	return nil
+}
+
 // A field that the kind does not use must be unset. The kind decides which of floor and
 // ceiling are conditions, and one that it uses is 0 if unset.
 type Operation struct {
@@ -906,7 +981,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_gateway_gateway_proto_msgTypes[12]
+	mi := &file_gateway_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +993,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[12]
+	mi := &file_gateway_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1006,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Operation) GetKind() Operation_Kind {
@@ -1023,7 +1098,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[13]
+	mi := &file_gateway_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1110,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[13]
+	mi := &file_gateway_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1123,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RollbackRequest) GetToken() []byte {
@@ -1067,7 +1142,7 @@ type RollbackResponse struct {
 
 func (x *RollbackResponse) Reset() {
 	*x = RollbackResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[14]
+	mi := &file_gateway_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1154,7 @@ func (x *RollbackResponse) String() string {
 func (*RollbackResponse) ProtoMessage() {}
 
 func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[14]
+	mi := &file_gateway_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1167,7 @@ func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackResponse.ProtoReflect.Descriptor instead.
 func (*RollbackResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RollbackResponse) GetStatus() Status {
@@ -1113,7 +1188,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[15]
+	mi := &file_gateway_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1200,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[15]
+	mi := &file_gateway_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1213,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusRequest) GetTransactionId() string {
@@ -1164,7 +1239,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[16]
+	mi := &file_gateway_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1251,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[16]
+	mi := &file_gateway_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1264,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatusResponse) GetStatus() Status {
@@ -1208,7 +1283,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[17]
+	mi := &file_gateway_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1295,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[17]
+	mi := &file_gateway_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1308,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1253,7 +1328,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[18]
+	mi := &file_gateway_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1340,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[18]
+	mi := &file_gateway_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1353,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -1304,7 +1379,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[19]
+	mi := &file_gateway_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1391,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[19]
+	mi := &file_gateway_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1404,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanRequest) GetRange() *Range {
@@ -1348,7 +1423,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[20]
+	mi := &file_gateway_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1435,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[20]
+	mi := &file_gateway_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1448,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{20}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1396,7 +1471,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[21]
+	mi := &file_gateway_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1483,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[21]
+	mi := &file_gateway_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1496,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{21}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenSnapshotRequest) GetStart() []byte {
@@ -1454,7 +1529,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[22]
+	mi := &file_gateway_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1541,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[22]
+	mi := &file_gateway_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1554,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshotToken() []byte {
@@ -1505,7 +1580,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[23]
+	mi := &file_gateway_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1592,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[23]
+	mi := &file_gateway_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1605,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshotToken() []byte {
@@ -1593,7 +1668,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[24]
+	mi := &file_gateway_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1680,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[24]
+	mi := &file_gateway_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1693,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{24}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadSnapshotResponse) GetRows() []*Row {
@@ -1644,7 +1719,7 @@ type CloseSnapshotRequest struct {
 
 func (x *CloseSnapshotRequest) Reset() {
 	*x = CloseSnapshotRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[25]
+	mi := &file_gateway_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1731,7 @@ func (x *CloseSnapshotRequest) String() string {
 func (*CloseSnapshotRequest) ProtoMessage() {}
 
 func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[25]
+	mi := &file_gateway_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1744,7 @@ func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{25}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloseSnapshotRequest) GetSnapshotToken() []byte {
@@ -1687,7 +1762,7 @@ type CloseSnapshotResponse struct {
 
 func (x *CloseSnapshotResponse) Reset() {
 	*x = CloseSnapshotResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[26]
+	mi := &file_gateway_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1774,7 @@ func (x *CloseSnapshotResponse) String() string {
 func (*CloseSnapshotResponse) ProtoMessage() {}
 
 func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[26]
+	mi := &file_gateway_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1787,7 @@ func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{26}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 // At most 64 KiB and 1,024 calls. Send a larger request as a unary call.
@@ -1727,7 +1802,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[27]
+	mi := &file_gateway_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1814,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[27]
+	mi := &file_gateway_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1827,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchRequest) GetCalls() []*Call {
@@ -1789,7 +1864,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1876,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1889,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1874,7 +1949,7 @@ type Derivation struct {
 
 func (x *Derivation) Reset() {
 	*x = Derivation{}
-	mi := &file_gateway_gateway_proto_msgTypes[29]
+	mi := &file_gateway_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1961,7 @@ func (x *Derivation) String() string {
 func (*Derivation) ProtoMessage() {}
 
 func (x *Derivation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[29]
+	mi := &file_gateway_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1974,7 @@ func (x *Derivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Derivation.ProtoReflect.Descriptor instead.
 func (*Derivation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Derivation) GetStartOffsetNs() uint64 {
@@ -1928,7 +2003,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[30]
+	mi := &file_gateway_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2015,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[30]
+	mi := &file_gateway_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2028,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -1988,7 +2063,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_gateway_gateway_proto_msgTypes[31]
+	mi := &file_gateway_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2075,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[31]
+	mi := &file_gateway_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2088,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Result) GetId() uint64 {
@@ -2084,12 +2159,13 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12)\n" +
 	"\x10range_generation\x18\x04 \x01(\x04R\x0frangeGeneration\x12$\n" +
-	"\x0eleader_node_id\x18\x05 \x01(\x04R\fleaderNodeId\"\xbe\x01\n" +
+	"\x0eleader_node_id\x18\x05 \x01(\x04R\fleaderNodeId\"\xe5\x01\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x123\n" +
 	"\x06writes\x18\x02 \x03(\v2\x1b.handoffdb.gateway.v1.WriteR\x06writes\x120\n" +
 	"\x05reads\x18\x03 \x03(\v2\x1a.handoffdb.gateway.v1.ReadR\x05reads\x12/\n" +
-	"\x04scan\x18\x04 \x01(\v2\x1b.handoffdb.gateway.v1.RangeR\x04scan\"\xaa\x01\n" +
+	"\x04scan\x18\x04 \x01(\v2\x1b.handoffdb.gateway.v1.RangeR\x04scan\x12%\n" +
+	"\x0edelete_scanned\x18\x05 \x01(\bR\rdeleteScanned\"\xaa\x01\n" +
 	"\x0fExecuteResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x123\n" +
 	"\x06values\x18\x02 \x03(\v2\x1b.handoffdb.gateway.v1.ValueR\x06values\x12-\n" +
@@ -2103,11 +2179,12 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"for_update\x18\x02 \x01(\bR\tforUpdate\"E\n" +
+	"for_update\x18\x02 \x01(\bR\tforUpdate\"_\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"3\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\"3\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"-\n" +
@@ -2119,7 +2196,11 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x1f.handoffdb.gateway.v1.OperationR\n" +
 	"operations\"\x10\n" +
-	"\x0eCommitResponse\"\xa1\x03\n" +
+	"\x0eCommitResponse\"^\n" +
+	"\x0fConditionReport\x12*\n" +
+	"\x11other_failed_keys\x18\x01 \x03(\fR\x0fotherFailedKeys\x12\x1f\n" +
+	"\vpassed_keys\x18\x02 \x03(\fR\n" +
+	"passedKeys\"\xa1\x03\n" +
 	"\tOperation\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.handoffdb.gateway.v1.Operation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2245,7 +2326,7 @@ func file_gateway_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_gateway_gateway_proto_goTypes = []any{
 	(Status)(0),                   // 0: handoffdb.gateway.v1.Status
 	(Operation_Kind)(0),           // 1: handoffdb.gateway.v1.Operation.Kind
@@ -2261,27 +2342,28 @@ var file_gateway_gateway_proto_goTypes = []any{
 	(*Row)(nil),                   // 11: handoffdb.gateway.v1.Row
 	(*CommitRequest)(nil),         // 12: handoffdb.gateway.v1.CommitRequest
 	(*CommitResponse)(nil),        // 13: handoffdb.gateway.v1.CommitResponse
-	(*Operation)(nil),             // 14: handoffdb.gateway.v1.Operation
-	(*RollbackRequest)(nil),       // 15: handoffdb.gateway.v1.RollbackRequest
-	(*RollbackResponse)(nil),      // 16: handoffdb.gateway.v1.RollbackResponse
-	(*GetStatusRequest)(nil),      // 17: handoffdb.gateway.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 18: handoffdb.gateway.v1.GetStatusResponse
-	(*GetRequest)(nil),            // 19: handoffdb.gateway.v1.GetRequest
-	(*GetResponse)(nil),           // 20: handoffdb.gateway.v1.GetResponse
-	(*ScanRequest)(nil),           // 21: handoffdb.gateway.v1.ScanRequest
-	(*ScanResponse)(nil),          // 22: handoffdb.gateway.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),   // 23: handoffdb.gateway.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),  // 24: handoffdb.gateway.v1.OpenSnapshotResponse
-	(*ReadSnapshotRequest)(nil),   // 25: handoffdb.gateway.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),  // 26: handoffdb.gateway.v1.ReadSnapshotResponse
-	(*CloseSnapshotRequest)(nil),  // 27: handoffdb.gateway.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil), // 28: handoffdb.gateway.v1.CloseSnapshotResponse
-	(*BatchRequest)(nil),          // 29: handoffdb.gateway.v1.BatchRequest
-	(*Call)(nil),                  // 30: handoffdb.gateway.v1.Call
-	(*Derivation)(nil),            // 31: handoffdb.gateway.v1.Derivation
-	(*BatchResponse)(nil),         // 32: handoffdb.gateway.v1.BatchResponse
-	(*Result)(nil),                // 33: handoffdb.gateway.v1.Result
-	nil,                           // 34: handoffdb.gateway.v1.Result.TrailersEntry
+	(*ConditionReport)(nil),       // 14: handoffdb.gateway.v1.ConditionReport
+	(*Operation)(nil),             // 15: handoffdb.gateway.v1.Operation
+	(*RollbackRequest)(nil),       // 16: handoffdb.gateway.v1.RollbackRequest
+	(*RollbackResponse)(nil),      // 17: handoffdb.gateway.v1.RollbackResponse
+	(*GetStatusRequest)(nil),      // 18: handoffdb.gateway.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 19: handoffdb.gateway.v1.GetStatusResponse
+	(*GetRequest)(nil),            // 20: handoffdb.gateway.v1.GetRequest
+	(*GetResponse)(nil),           // 21: handoffdb.gateway.v1.GetResponse
+	(*ScanRequest)(nil),           // 22: handoffdb.gateway.v1.ScanRequest
+	(*ScanResponse)(nil),          // 23: handoffdb.gateway.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),   // 24: handoffdb.gateway.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),  // 25: handoffdb.gateway.v1.OpenSnapshotResponse
+	(*ReadSnapshotRequest)(nil),   // 26: handoffdb.gateway.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),  // 27: handoffdb.gateway.v1.ReadSnapshotResponse
+	(*CloseSnapshotRequest)(nil),  // 28: handoffdb.gateway.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil), // 29: handoffdb.gateway.v1.CloseSnapshotResponse
+	(*BatchRequest)(nil),          // 30: handoffdb.gateway.v1.BatchRequest
+	(*Call)(nil),                  // 31: handoffdb.gateway.v1.Call
+	(*Derivation)(nil),            // 32: handoffdb.gateway.v1.Derivation
+	(*BatchResponse)(nil),         // 33: handoffdb.gateway.v1.BatchResponse
+	(*Result)(nil),                // 34: handoffdb.gateway.v1.Result
+	nil,                           // 35: handoffdb.gateway.v1.Result.TrailersEntry
 }
 var file_gateway_gateway_proto_depIdxs = []int32{
 	4,  // 0: handoffdb.gateway.v1.BeginResponse.partition:type_name -> handoffdb.gateway.v1.Partition
@@ -2290,7 +2372,7 @@ var file_gateway_gateway_proto_depIdxs = []int32{
 	9,  // 3: handoffdb.gateway.v1.ExecuteRequest.scan:type_name -> handoffdb.gateway.v1.Range
 	10, // 4: handoffdb.gateway.v1.ExecuteResponse.values:type_name -> handoffdb.gateway.v1.Value
 	11, // 5: handoffdb.gateway.v1.ExecuteResponse.rows:type_name -> handoffdb.gateway.v1.Row
-	14, // 6: handoffdb.gateway.v1.CommitRequest.operations:type_name -> handoffdb.gateway.v1.Operation
+	15, // 6: handoffdb.gateway.v1.CommitRequest.operations:type_name -> handoffdb.gateway.v1.Operation
 	1,  // 7: handoffdb.gateway.v1.Operation.kind:type_name -> handoffdb.gateway.v1.Operation.Kind
 	0,  // 8: handoffdb.gateway.v1.RollbackResponse.status:type_name -> handoffdb.gateway.v1.Status
 	0,  // 9: handoffdb.gateway.v1.GetStatusResponse.status:type_name -> handoffdb.gateway.v1.Status
@@ -2298,32 +2380,32 @@ var file_gateway_gateway_proto_depIdxs = []int32{
 	11, // 11: handoffdb.gateway.v1.ScanResponse.rows:type_name -> handoffdb.gateway.v1.Row
 	9,  // 12: handoffdb.gateway.v1.ReadSnapshotRequest.range:type_name -> handoffdb.gateway.v1.Range
 	11, // 13: handoffdb.gateway.v1.ReadSnapshotResponse.rows:type_name -> handoffdb.gateway.v1.Row
-	30, // 14: handoffdb.gateway.v1.BatchRequest.calls:type_name -> handoffdb.gateway.v1.Call
-	31, // 15: handoffdb.gateway.v1.Call.derivation:type_name -> handoffdb.gateway.v1.Derivation
-	33, // 16: handoffdb.gateway.v1.BatchResponse.results:type_name -> handoffdb.gateway.v1.Result
-	34, // 17: handoffdb.gateway.v1.Result.trailers:type_name -> handoffdb.gateway.v1.Result.TrailersEntry
+	31, // 14: handoffdb.gateway.v1.BatchRequest.calls:type_name -> handoffdb.gateway.v1.Call
+	32, // 15: handoffdb.gateway.v1.Call.derivation:type_name -> handoffdb.gateway.v1.Derivation
+	34, // 16: handoffdb.gateway.v1.BatchResponse.results:type_name -> handoffdb.gateway.v1.Result
+	35, // 17: handoffdb.gateway.v1.Result.trailers:type_name -> handoffdb.gateway.v1.Result.TrailersEntry
 	2,  // 18: handoffdb.gateway.v1.Gateway.Begin:input_type -> handoffdb.gateway.v1.BeginRequest
 	5,  // 19: handoffdb.gateway.v1.Gateway.Execute:input_type -> handoffdb.gateway.v1.ExecuteRequest
 	12, // 20: handoffdb.gateway.v1.Gateway.Commit:input_type -> handoffdb.gateway.v1.CommitRequest
-	15, // 21: handoffdb.gateway.v1.Gateway.Rollback:input_type -> handoffdb.gateway.v1.RollbackRequest
-	17, // 22: handoffdb.gateway.v1.Gateway.GetStatus:input_type -> handoffdb.gateway.v1.GetStatusRequest
-	19, // 23: handoffdb.gateway.v1.Gateway.Get:input_type -> handoffdb.gateway.v1.GetRequest
-	21, // 24: handoffdb.gateway.v1.Gateway.Scan:input_type -> handoffdb.gateway.v1.ScanRequest
-	23, // 25: handoffdb.gateway.v1.Gateway.OpenSnapshot:input_type -> handoffdb.gateway.v1.OpenSnapshotRequest
-	25, // 26: handoffdb.gateway.v1.Gateway.ReadSnapshot:input_type -> handoffdb.gateway.v1.ReadSnapshotRequest
-	27, // 27: handoffdb.gateway.v1.Gateway.CloseSnapshot:input_type -> handoffdb.gateway.v1.CloseSnapshotRequest
-	29, // 28: handoffdb.gateway.v1.Gateway.Batch:input_type -> handoffdb.gateway.v1.BatchRequest
+	16, // 21: handoffdb.gateway.v1.Gateway.Rollback:input_type -> handoffdb.gateway.v1.RollbackRequest
+	18, // 22: handoffdb.gateway.v1.Gateway.GetStatus:input_type -> handoffdb.gateway.v1.GetStatusRequest
+	20, // 23: handoffdb.gateway.v1.Gateway.Get:input_type -> handoffdb.gateway.v1.GetRequest
+	22, // 24: handoffdb.gateway.v1.Gateway.Scan:input_type -> handoffdb.gateway.v1.ScanRequest
+	24, // 25: handoffdb.gateway.v1.Gateway.OpenSnapshot:input_type -> handoffdb.gateway.v1.OpenSnapshotRequest
+	26, // 26: handoffdb.gateway.v1.Gateway.ReadSnapshot:input_type -> handoffdb.gateway.v1.ReadSnapshotRequest
+	28, // 27: handoffdb.gateway.v1.Gateway.CloseSnapshot:input_type -> handoffdb.gateway.v1.CloseSnapshotRequest
+	30, // 28: handoffdb.gateway.v1.Gateway.Batch:input_type -> handoffdb.gateway.v1.BatchRequest
 	3,  // 29: handoffdb.gateway.v1.Gateway.Begin:output_type -> handoffdb.gateway.v1.BeginResponse
 	6,  // 30: handoffdb.gateway.v1.Gateway.Execute:output_type -> handoffdb.gateway.v1.ExecuteResponse
 	13, // 31: handoffdb.gateway.v1.Gateway.Commit:output_type -> handoffdb.gateway.v1.CommitResponse
-	16, // 32: handoffdb.gateway.v1.Gateway.Rollback:output_type -> handoffdb.gateway.v1.RollbackResponse
-	18, // 33: handoffdb.gateway.v1.Gateway.GetStatus:output_type -> handoffdb.gateway.v1.GetStatusResponse
-	20, // 34: handoffdb.gateway.v1.Gateway.Get:output_type -> handoffdb.gateway.v1.GetResponse
-	22, // 35: handoffdb.gateway.v1.Gateway.Scan:output_type -> handoffdb.gateway.v1.ScanResponse
-	24, // 36: handoffdb.gateway.v1.Gateway.OpenSnapshot:output_type -> handoffdb.gateway.v1.OpenSnapshotResponse
-	26, // 37: handoffdb.gateway.v1.Gateway.ReadSnapshot:output_type -> handoffdb.gateway.v1.ReadSnapshotResponse
-	28, // 38: handoffdb.gateway.v1.Gateway.CloseSnapshot:output_type -> handoffdb.gateway.v1.CloseSnapshotResponse
-	32, // 39: handoffdb.gateway.v1.Gateway.Batch:output_type -> handoffdb.gateway.v1.BatchResponse
+	17, // 32: handoffdb.gateway.v1.Gateway.Rollback:output_type -> handoffdb.gateway.v1.RollbackResponse
+	19, // 33: handoffdb.gateway.v1.Gateway.GetStatus:output_type -> handoffdb.gateway.v1.GetStatusResponse
+	21, // 34: handoffdb.gateway.v1.Gateway.Get:output_type -> handoffdb.gateway.v1.GetResponse
+	23, // 35: handoffdb.gateway.v1.Gateway.Scan:output_type -> handoffdb.gateway.v1.ScanResponse
+	25, // 36: handoffdb.gateway.v1.Gateway.OpenSnapshot:output_type -> handoffdb.gateway.v1.OpenSnapshotResponse
+	27, // 37: handoffdb.gateway.v1.Gateway.ReadSnapshot:output_type -> handoffdb.gateway.v1.ReadSnapshotResponse
+	29, // 38: handoffdb.gateway.v1.Gateway.CloseSnapshot:output_type -> handoffdb.gateway.v1.CloseSnapshotResponse
+	33, // 39: handoffdb.gateway.v1.Gateway.Batch:output_type -> handoffdb.gateway.v1.BatchResponse
 	29, // [29:40] is the sub-list for method output_type
 	18, // [18:29] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -2336,11 +2418,11 @@ func file_gateway_gateway_proto_init() {
 	if File_gateway_gateway_proto != nil {
 		return
 	}
-	file_gateway_gateway_proto_msgTypes[12].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[13].OneofWrappers = []any{
 		(*Operation_Floor)(nil),
 		(*Operation_Ceiling)(nil),
 	}
-	file_gateway_gateway_proto_msgTypes[23].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[24].OneofWrappers = []any{
 		(*ReadSnapshotRequest_Key)(nil),
 		(*ReadSnapshotRequest_Range)(nil),
 	}
@@ -2350,7 +2432,7 @@ func file_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_gateway_proto_rawDesc), len(file_gateway_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

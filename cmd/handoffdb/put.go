@@ -67,12 +67,20 @@ func readValueFile(command *cobra.Command, path string) ([]byte, error) {
 
 // commitOperation commits operation in a transaction of its own, and prints the result.
 func commitOperation(command *cobra.Command, operation client.Operation) error {
+	return runTransaction(command, func(ctx context.Context, txn *client.Txn) error { return txn.Apply(ctx, operation) })
+}
+
+// runTransaction commits the statements of body, and prints the result.
+func runTransaction(command *cobra.Command, body func(context.Context, *client.Txn) error, options ...client.TxnOption) error {
 	return runWithClient(command, func(ctx context.Context, database *client.Client) error {
 		var id client.TransactionID
 		err := database.Run(ctx, func(txn *client.Txn) error {
 			defer func() { id = txn.ID() }()
-			return txn.Commit(ctx, operation)
-		})
+			if err := body(ctx, txn); err != nil {
+				return err
+			}
+			return txn.Commit(ctx)
+		}, options...)
 		if err != nil {
 			return err
 		}

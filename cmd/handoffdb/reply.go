@@ -23,6 +23,7 @@ type reply struct {
 	Error          string      `json:"error,omitempty"`
 	Retryable      *bool       `json:"retryable,omitempty"`
 	OutcomeUnknown bool        `json:"outcome_unknown,omitempty"`
+	FailedKeys     []keyFields `json:"failed_keys,omitempty"`
 }
 
 // valueFields holds a value as text if it is UTF-8, and otherwise as base64.
@@ -126,6 +127,11 @@ func newFailedReply(err error) reply {
 	result := reply{Error: err.Error(), Retryable: new(client.IsRetryable(err))}
 	if unknown, ok := errors.AsType[*client.OutcomeUnknownError](err); ok {
 		result.TransactionID, result.OutcomeUnknown = unknown.TransactionID.String(), true
+	}
+	if failed, ok := errors.AsType[*client.ConditionError](err); ok {
+		for _, key := range append([][]byte{failed.Key}, failed.OtherFailedKeys...) {
+			result.FailedKeys = append(result.FailedKeys, newKeyFields(key))
+		}
 	}
 	return result
 }

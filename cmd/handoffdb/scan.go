@@ -15,6 +15,7 @@ import (
 
 func init() {
 	var limit uint64
+	var isReversed bool
 	command := &cobra.Command{
 		Use:   "scan START END",
 		Short: "List the rows of a key range",
@@ -29,12 +30,16 @@ locks. An empty END is the end of the key space.`,
 			}
 			printer := rowPrinter{output: bufio.NewWriter(command.OutOrStdout())}
 			err = runConnected(command, client.Connect, func(ctx context.Context, database *client.Client) error {
+				if isReversed {
+					return printer.printRows(database.ScanReverse(ctx, start, end, limit))
+				}
 				return printer.printRows(database.ScanWithLimit(ctx, start, end, limit))
 			})
 			return errors.Join(err, printer.printEnd(err))
 		},
 	}
 	command.Flags().Uint64Var(&limit, "limit", 0, "maximum row count; 0 is unlimited")
+	command.Flags().BoolVar(&isReversed, "reverse", false, "list the rows in descending order, from the last one before END")
 	addRequestCommand(addKeyFormatFlag(command))
 }
 

@@ -34,6 +34,8 @@ once and answered with one line of JSON:
                          add to a decimal integer, during the commit, which fails
                          if the sum is below the floor or above the ceiling
   scan START END         read and lock [START, END); "" is unbounded
+  scan START END reverse the same, in descending order
+  delete-range START END remove all rows of [START, END)
   commit
   rollback
 
@@ -164,7 +166,12 @@ func (s *txnSession) executeLine(text string) (result reply, err error) {
 		}
 		value, found, err := get(ctx, parsed.key)
 		return newReadReply(value, found), err
+	case "delete-range":
+		err = s.txn.DeleteRange(ctx, parsed.key, parsed.end)
 	case "scan":
+		if parsed.isReversed {
+			return newScanReply(s.txn.ScanReverse(ctx, parsed.key, parsed.end))
+		}
 		return newScanReply(s.txn.Scan(ctx, parsed.key, parsed.end))
 	case "put":
 		err = s.txn.Put(ctx, parsed.key, parsed.value)

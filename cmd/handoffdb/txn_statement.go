@@ -25,23 +25,25 @@ var errLineTooLong = fmt.Errorf("statement exceeds %d bytes", maxLineBytes)
 
 // statementSyntax holds the form of each statement, by verb.
 var statementSyntax = map[string]string{
-	"get":      "get KEY [for update]",
-	"put":      "put KEY VALUE",
-	"delete":   "delete KEY",
-	"add":      "add KEY INTEGER [floor INTEGER] [ceiling INTEGER]",
-	"scan":     "scan START END",
-	"commit":   "commit",
-	"rollback": "rollback",
+	"get":          "get KEY [for update]",
+	"put":          "put KEY VALUE",
+	"delete":       "delete KEY",
+	"add":          "add KEY INTEGER [floor INTEGER] [ceiling INTEGER]",
+	"scan":         "scan START END [reverse]",
+	"delete-range": "delete-range START END",
+	"commit":       "commit",
+	"rollback":     "rollback",
 }
 
 // statement is one parsed line of "txn".
 type statement struct {
 	verb string
-	// key is also the start of a scan.
+	// key is also the start of a range.
 	key, end, value []byte
 	delta           int64
 	floor, ceiling  *int64
 	forUpdate       bool
+	isReversed      bool
 }
 
 func (s statement) newAddOperation() client.Operation {
@@ -65,7 +67,7 @@ func parseStatement(line string) (statement, error) {
 	parsed := statement{verb: strings.ToLower(verb)}
 	syntax, isKnown := statementSyntax[parsed.verb]
 	if !isKnown {
-		return parsed, fmt.Errorf("unknown statement %.40q, expected get, put, delete, add, scan, commit or rollback", verb)
+		return parsed, fmt.Errorf("unknown statement %.40q, expected get, put, delete, delete-range, add, scan, commit or rollback", verb)
 	}
 	isValid := true
 	if !parsed.isEnd() {
@@ -77,8 +79,11 @@ func parseStatement(line string) (statement, error) {
 		parsed.forUpdate, rest = true, ""
 	case parsed.verb == "put":
 		parsed.value, rest, isValid = []byte(strings.TrimLeft(rest, blanks)), "", rest != ""
-	case parsed.verb == "scan":
+	case parsed.verb == "scan" || parsed.verb == "delete-range":
 		parsed.end, rest, isValid = cutKey(rest)
+		if word, afterWord := cutWord(rest); parsed.verb == "scan" && strings.EqualFold(word, "reverse") {
+			parsed.isReversed, rest = true, afterWord
+		}
 	case parsed.verb == "add":
 		parsed.delta, rest, isValid = cutInteger(rest)
 		parsed.floor, rest = cutBound(rest, "floor")

@@ -22,6 +22,8 @@ func TestParseStatement(t *testing.T) {
 		"add k -5 floor 0":           {verb: "add", key: []byte("k"), delta: -5, floor: new(int64(0))},
 		"add k 5 Ceiling 9 ":         {verb: "add", key: []byte("k"), delta: 5, ceiling: new(int64(9))},
 		"add k 5 floor -1 ceiling 0": {verb: "add", key: []byte("k"), delta: 5, floor: new(int64(-1)), ceiling: new(int64(0))},
+		`scan a b Reverse`:           {verb: "scan", key: []byte("a"), end: []byte("b"), isReversed: true},
+		`delete-range a b`:           {verb: "delete-range", key: []byte("a"), end: []byte("b")},
 		`scan a ""`:                  {verb: "scan", key: []byte("a"), end: []byte{}},
 		"commit ":                    {verb: "commit"},
 	} {
@@ -34,7 +36,7 @@ func TestParseStatement(t *testing.T) {
 func TestParseStatementRejectsMalformedLines(t *testing.T) {
 	for _, line := range []string{
 		"select 1", "get", "get a b", "get a for", "put k", `put "k v`, `put "k"v`, "delete a b",
-		"add k", "add k 1.5", "add k 9223372036854775808", "scan a", "scan a b c", "commit now",
+		"add k", "add k 1.5", "add k 9223372036854775808", "scan a", "scan a b c", "delete-range a", "delete-range a b reverse", "commit now",
 		"add k 1 floor", "add k 1 floor x", "add k 1 floor 0 floor 1", "add k floor 0", "add k 1 limit 5", "add k 1 ceiling 9223372036854775808",
 	} {
 		if actual, err := parseStatement(line); err == nil {

@@ -21,7 +21,7 @@ func visitCallScope(request any, visitor requests.ScopeVisitor) bool {
 			visitor.VisitKey(requests.GetReadAccess(read.ForUpdate), read.Key)
 		}
 		if scan := request.Scan; scan != nil {
-			visitor.VisitRange(requests.KeyRead, scan.Start, scan.End)
+			visitor.VisitRange(requests.GetReadAccess(request.DeleteScanned), scan.Start, scan.End)
 		}
 	case *gatewayapi.CommitRequest:
 		visitToken(request.Token, visitor)

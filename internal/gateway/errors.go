@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/handoffdb/handoffdb/api"
+	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 )
 
@@ -19,7 +21,9 @@ import (
 // without further packages.
 const (
 	// FailedKeyTrailer holds the key whose condition failed, or that was busy.
-	FailedKeyTrailer  = "handoffdb-key-bin"
+	FailedKeyTrailer = "handoffdb-key-bin"
+	// ConditionsTrailer holds a gatewayapi.ConditionReport.
+	ConditionsTrailer = "handoffdb-conditions-bin"
 	retryAfterTrailer = "handoffdb-retry-after-ms"
 	// causeTrailer is "failover" if repeating the statements of the transaction is likely to
 	// succeed, and "disk-full" if a rerun is not. It never accompanies an unknown outcome.
@@ -28,7 +32,7 @@ const (
 
 // maxMessageBytes keeps the metadata of an error within the 8 KiB that gRPC libraries
 // accept by default: at most 1.5 KiB for the percent-encoded message, and 5.4 KiB for
-// the longest key in base64.
+// the longest key, or api.MaxConditionReportBytes, in base64.
 const maxMessageBytes = 512
 
 func convertUnaryError(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
@@ -92,7 +96,8 @@ func ClassifyError(err error) (codes.Code, metadata.MD) {
 	case errors.As(err, new(*client.AbortedError)), errors.Is(err, client.ErrSnapshotExpired):
 		return codes.Aborted, nil
 	case errors.As(err, &failed):
-		return codes.FailedPrecondition, metadata.Pairs(FailedKeyTrailer, string(failed.Key))
+		report := &gatewayapi.ConditionReport{OtherFailedKeys: failed.OtherFailedKeys, PassedKeys: failed.PassedKeys}
+		return codes.FailedPrecondition, metadata.Pairs(FailedKeyTrailer, string(failed.Key), ConditionsTrailer, string(api.MustMarshal(report)))
 	case errors.As(err, &overloaded) && unknown == nil && errors.Is(err, client.ErrDiskFull):
 		return codes.ResourceExhausted, metadata.Join(metadata.Pairs(causeTrailer, "disk-full"), newRetryTrailer(overloaded.RetryAfter))
 	case errors.As(err, &overloaded):

@@ -61,10 +61,17 @@ func convertStatement(request *gatewayapi.ExecuteRequest) (*api.Statement, error
 	for _, read := range request.Reads {
 		statement.Keys = append(statement.Keys, &api.KeyRead{Key: read.Key, ForUpdate: read.ForUpdate})
 	}
-	if scan := request.Scan; scan != nil {
-		statement.Range = &api.RangeRead{Start: scan.Start, End: scan.End, Limit: scan.Limit}
+	if request.Scan != nil {
+		statement.Range = convertRange(request.Scan)
+		statement.Range.Delete = request.DeleteScanned
+	} else if request.DeleteScanned {
+		return nil, newInvalidError("delete_scanned is set without scan")
 	}
 	return statement, nil
+}
+
+func convertRange(bounds *gatewayapi.Range) *api.RangeRead {
+	return &api.RangeRead{Start: bounds.Start, End: bounds.End, Limit: bounds.Limit, Reverse: bounds.Reverse}
 }
 
 // ConvertOperations returns the Go client's form of operations. It refuses a field

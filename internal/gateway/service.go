@@ -172,7 +172,11 @@ func (s *service) Scan(request *gatewayapi.ScanRequest, stream grpc.ServerStream
 		page      = &gatewayapi.ScanResponse{}
 		pageBytes int
 	)
-	for row, err := range database.ScanWithLimit(stream.Context(), request.Range.GetStart(), request.Range.GetEnd(), uint64(request.Range.GetLimit())) {
+	scan := database.ScanWithLimit
+	if request.Range.GetReverse() {
+		scan = database.ScanReverse
+	}
+	for row, err := range scan(stream.Context(), request.Range.GetStart(), request.Range.GetEnd(), uint64(request.Range.GetLimit())) {
 		if err != nil {
 			return err
 		}

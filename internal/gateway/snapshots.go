@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 )
@@ -26,7 +25,7 @@ func (s *service) ReadSnapshot(ctx context.Context, request *gatewayapi.ReadSnap
 		return nil, err
 	}
 	if bounds := request.GetRange(); bounds != nil {
-		result, err := database.ScanDetachedSnapshot(ctx, request.SnapshotToken, &api.RangeRead{Start: bounds.Start, End: bounds.End, Limit: bounds.Limit})
+		result, err := database.ScanDetachedSnapshot(ctx, request.SnapshotToken, convertRange(bounds))
 		return &gatewayapi.ReadSnapshotResponse{Rows: convertRows(result.GetRows()), ResumeKey: result.GetResumeKey()}, err
 	}
 	value, found, err := database.GetFromDetachedSnapshot(ctx, request.SnapshotToken, request.GetKey())

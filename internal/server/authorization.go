@@ -86,7 +86,8 @@ func isAudited(request *api.Request) bool {
 	if requests.Describe(request).Access == requests.AccessAdminister {
 		return request.GetRestore().GetWrites() == nil && request.GetRestore().GetRead() == nil
 	}
-	return request.PartitionId == api.MetadataPartitionID && len(request.GetStatement().GetMutations())+len(request.GetCommit().GetMutations()) > 0
+	statement := request.GetStatement()
+	return request.PartitionId == api.MetadataPartitionID && (len(statement.GetMutations())+len(request.GetCommit().GetMutations()) > 0 || statement.GetRange().GetDelete())
 }
 
 // getRequestBody returns the field name and the message of the body, which is nil if it is unknown.

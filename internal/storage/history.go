@@ -135,3 +135,23 @@ func (h *History) newUndoSource(start, end []byte, timestamp int64) *source {
 	}
 	return result
 }
+
+// newReversedUndoSource is newUndoSource in descending order. The records of each key must still be read forward.
+func (h *History) newReversedUndoSource(start, end []byte, timestamp int64) *source {
+	unread, result := h.makeUndoSpan(start, end), &source{close: func() {}}
+	result.advance = func() bool {
+		iterator := h.store.newIterator(unread)
+		defer iterator.Close()
+		if !iterator.Previous() {
+			return false
+		}
+		unread.End = bytes.Clone(getUndoPrefix(iterator.Key()))
+		key := decodeUndoPrefix(unread.End)
+		forward := h.newUndoSource(key, api.GetKeySuccessor(key), timestamp)
+		defer forward.close()
+		forward.advance()
+		result.key, result.value, result.isDeleted, result.isUnchanged = key, forward.value, forward.isDeleted, forward.isUnchanged
+		return true
+	}
+	return result
+}

@@ -118,10 +118,7 @@ func (g *Page) getRowBytes() (byteCount int) {
 // the view must not have written since OpenPage. A large page does not keep its rows, since
 // its request may go on to wait for a lock or for memory. A further call then scans on the loop.
 func (g *Page) GetRows() (rows []*api.Row, resumeKey []byte) {
-	covered := &api.RangeRead{Start: g.bounds.Start, End: g.bounds.End, Limit: g.bounds.Limit}
-	if len(g.resumeKey) > 0 {
-		covered.End = g.resumeKey
-	}
+	covered := g.bounds.GetCoveredPart(g.resumeKey)
 	writtenKeys, isKnown := g.source.journal.listKeys(g.journalPosition, covered.Start, covered.End)
 	if !g.hasRows || !isKnown {
 		g.rows = nil
@@ -138,16 +135,16 @@ func (g *Page) GetRows() (rows []*api.Row, resumeKey []byte) {
 }
 
 func (g *Page) updateRows(covered *api.RangeRead, writtenKeys [][]byte) (rows []*api.Row, resumeKey []byte) {
-	isUncovered := func(write *api.Mutation) bool { return !api.IsBeforeEnd(write.Key, covered.End) }
-	written := newSliceSource(writtenKeys, func(s *source, key []byte) { s.key = key })
+	isUncovered := func(write *api.Mutation) bool { return !covered.ContainsKey(write.Key) }
+	written := newSliceSource(writtenKeys, covered.Reverse, func(s *source, key []byte) { s.key = key })
 	written.load = func() {
 		value := g.source.Get(g.view, written.key)
 		written.value, written.isDeleted = value.Value, !value.Found
 	}
-	rows, resumeKey = g.source.mergeSources(covered.Limit, []*source{
-		newSliceSource(slices.DeleteFunc(slices.Clone(g.buffered), isUncovered), (*source).setWrite),
+	rows, resumeKey = g.source.mergeSources(covered, []*source{
+		newSliceSource(slices.DeleteFunc(slices.Clone(g.buffered), isUncovered), covered.Reverse, (*source).setWrite),
 		written,
-		newSliceSource(g.rows, func(s *source, row *api.Row) { s.key, s.value = row.Key, row.Value }),
+		newSliceSource(g.rows, false, func(s *source, row *api.Row) { s.key, s.value = row.Key, row.Value }),
 	})
 	if len(resumeKey) == 0 {
 		resumeKey = g.resumeKey

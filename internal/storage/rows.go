@@ -84,29 +84,29 @@ func (r *Rows) Scan(view View, page *api.RangeRead, buffered []*api.Mutation) (r
 	if !api.IsBeforeEnd(page.Start, page.End) {
 		return nil, nil
 	}
-	return r.mergeSources(page.Limit, r.openSources(view, page, buffered))
+	return r.mergeSources(page, r.openSources(view, page, buffered))
 }
 
 // mergeSources returns one page of sources, highest precedence first, and closes them.
-func (r *Rows) mergeSources(limit uint32, sources []*source) (rows []*api.Row, resumeKey []byte) {
+func (r *Rows) mergeSources(page *api.RangeRead, sources []*source) (rows []*api.Row, resumeKey []byte) {
 	for _, opened := range sources {
 		defer opened.close()
 	}
 	sources = slices.DeleteFunc(sources, func(s *source) bool { return !s.advance() })
 
 	rowLimit := api.MaxPageRows
-	if limit > 0 {
-		rowLimit = min(rowLimit, int(limit))
+	if page.Limit > 0 {
+		rowLimit = min(rowLimit, int(page.Limit))
 	}
 	var key []byte
 	meter := r.StartMeter()
 	for pageBytes, visitedCount := 0, 0; len(sources) > 0; visitedCount++ {
 		if len(rows) == rowLimit || pageBytes >= maxScanBytes || visitedCount == maxVisitedKeys || meter.GetBytes() >= maxVisitedBytes {
-			return rows, api.GetKeySuccessor(key)
+			return rows, page.GetBoundaryAfter(key)
 		}
 		first := sources[0]
 		for _, other := range sources[1:] {
-			if order := bytes.Compare(other.key, first.key); order < 0 || order == 0 && first.isUnchanged {
+			if order := bytes.Compare(other.key, first.key); order != 0 && order < 0 != page.Reverse || order == 0 && first.isUnchanged {
 				first = other
 			}
 		}
@@ -141,40 +141,50 @@ func (s *source) setWrite(write *api.Mutation) {
 
 // openSources returns the inputs of a scan, highest precedence first.
 func (r *Rows) openSources(view View, page *api.RangeRead, buffered []*api.Mutation) []*source {
-	sources := []*source{newSliceSource(buffered, (*source).setWrite)}
-	if view.Timestamp != 0 {
+	sources := []*source{newSliceSource(buffered, page.Reverse, (*source).setWrite)}
+	if view.Timestamp != 0 && page.Reverse {
+		sources = append(sources, r.history.newReversedUndoSource(page.Start, page.End, view.Timestamp))
+	} else if view.Timestamp != 0 {
 		sources = append(sources, r.history.newUndoSource(page.Start, page.End, view.Timestamp))
 	}
 	for _, owner := range r.intents.listLayers(view) {
 		if span, ok := r.intents.makeIntentSpan(owner, page.Start, page.End); ok {
-			sources = append(sources, r.newEngineSource(span, intentPrefixLength, func(s *source, value []byte) {
+			sources = append(sources, r.newEngineSource(span, page.Reverse, intentPrefixLength, func(s *source, value []byte) {
 				s.setWrite(decodeIntent(s.key, value))
 			}))
 		}
 	}
 	rowSpan := makeTableSpan(makeRowKey, r.table, page.Start, page.End)
-	return append(sources, r.newEngineSource(rowSpan, len(makeRowKey(r.table, nil)), func(s *source, value []byte) { s.value = value }))
+	return append(sources, r.newEngineSource(rowSpan, page.Reverse, len(makeRowKey(r.table, nil)), func(s *source, value []byte) { s.value = value }))
 }
 
-func newSliceSource[T any](elements []T, decode func(*source, T)) *source {
+func newSliceSource[T any](elements []T, isReversed bool, decode func(*source, T)) *source {
 	result := &source{close: func() {}}
 	result.advance = func() bool {
 		if len(elements) == 0 {
 			return false
 		}
-		decode(result, elements[0])
-		elements = elements[1:]
+		if last := len(elements) - 1; isReversed {
+			decode(result, elements[last])
+			elements = elements[:last]
+		} else {
+			decode(result, elements[0])
+			elements = elements[1:]
+		}
 		return true
 	}
 	return result
 }
 
-func (r *Rows) newEngineSource(span engine.Span, prefixLength int, decode func(s *source, value []byte)) *source {
+func (r *Rows) newEngineSource(span engine.Span, isReversed bool, prefixLength int, decode func(s *source, value []byte)) *source {
 	iterator := r.store.newIterator(span)
-	result := &source{close: iterator.Close}
+	result, move := &source{close: iterator.Close}, iterator.Next
+	if isReversed {
+		move = iterator.Previous
+	}
 	result.load = func() { decode(result, iterator.Value()) }
 	result.advance = func() bool {
-		if !iterator.Next() {
+		if !move() {
 			return false
 		}
 		result.key = iterator.Key()[prefixLength:]
@@ -231,6 +241,7 @@ func (r *Rows) Read(view View, read *api.Read, stepBytes int) *api.ReadResult {
 	result := &api.ReadResult{Values: ReadValues(r, stepBytes, read.Keys, func(key []byte) *api.Value { return r.Get(view, key) })}
 	if read.Range != nil {
 		result.Rows, result.ResumeKey = r.Scan(view, read.Range, nil)
+		result.HasRangeOptions = read.Range.HasOptions()
 	}
 	return result
 }

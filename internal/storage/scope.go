@@ -29,7 +29,7 @@ func NewReadScope(read *api.Read, timestamp int64) Scope {
 
 func (s Scope) containsWrite(write *api.Mutation) bool {
 	_, isListed := slices.BinarySearchFunc(s.keys, write.Key, bytes.Compare)
-	return isListed || s.bounds != nil && bytes.Compare(s.bounds.Start, write.Key) <= 0 && api.IsBeforeEnd(write.Key, s.bounds.End)
+	return isListed || s.bounds != nil && s.bounds.ContainsKey(write.Key)
 }
 
 // isWriterIn reports whether the prepared transaction of record writes a key of scope.

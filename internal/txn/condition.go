@@ -9,13 +9,13 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-// checkConditions reports whether all conditions of commit hold. Otherwise it has aborted
-// c, or has read a step's bytes and continues in the next turn. c holds the locks of the
+// checkConditions reports whether the report of c has all failed conditions of commit. Otherwise it has aborted
+// c with a full report, or has read a step's bytes and continues in the next turn. c holds the locks of the
 // conditions, so their values do not change in between.
 func (m *Manager) checkConditions(c *transaction, commit *api.Commit) bool {
 	conditions, isSorted := c.commit.uncheckedConditions, c.commit.uncheckedConditions != nil
 	if !isSorted {
-		conditions = commit.Conditions
+		conditions, c.commit.report = commit.Conditions, api.ConditionReport{}
 	}
 	meter := m.partition.Rows.StartMeter()
 	var value *api.Value
@@ -32,7 +32,10 @@ func (m *Manager) checkConditions(c *transaction, commit *api.Commit) bool {
 			value = m.rows.readKey(c, condition.Key)
 		}
 		if !isSatisfied(condition, value) {
-			m.logOutcome(c, newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key))
+			c.commit.report.AddFailure(condition.Key)
+		}
+		if c.commit.report.IsFull() {
+			m.logOutcome(c, c.commit.report.Finish(nil))
 			return false
 		}
 	}

@@ -59,6 +59,10 @@ func (m *Manager) decideLargeCommit(c *transaction, commit *api.Commit) bool {
 	if !isEvaluated || !m.checkCommitBarriers(c) {
 		return false
 	}
+	if failure := c.commit.report.Finish(commit.Conditions); failure != nil {
+		m.logOutcome(c, failure)
+		return false
+	}
 	// As in reserveAdds, a result is final only if no other Add can have changed the row, or can still.
 	for index, add := range progress.reservedAdds {
 		if m.needsDeltas(commit) || c.commit.reservations[index].HasOverlapped() {
@@ -140,7 +144,7 @@ func (m *Manager) evaluateInSteps(c *transaction, commit *api.Commit) bool {
 
 // reserveIfAdmitted precedes the evaluation of each mutation of key. Before the first, it reserves the
 // combined Add if c has only the increment lock. It reports false if c has to wait for pending Adds.
-// An Add that is refused also fails on the applied value, so its evaluation ends the commit.
+// An Add that is refused also fails on the applied value, so the commit then aborts.
 func (m *Manager) reserveIfAdmitted(c *transaction, key []byte) (isDecided bool) {
 	progress := c.commit.large
 	add := progress.adds.Get(key)

@@ -91,6 +91,7 @@ func (r *reader) readCurrentView(c *transaction, read *api.Read) *api.ReadResult
 	}
 	result := r.leader.Partition.Rows.Read(storage.View{}, &api.Read{Keys: read.Keys}, r.leader.Settings.StepBytes)
 	result.Rows, result.ResumeKey = c.read.scan.page.GetRows()
+	result.HasRangeOptions = read.Range.HasOptions()
 	return result
 }
 

@@ -58,11 +58,12 @@ func (v *rowView) evaluateCommit(c *transaction, commit *api.Commit, skipsAdds b
 			return failure
 		}
 	}
-	return nil
+	return c.commit.report.Finish(commit.Conditions)
 }
 
 // evaluateMutation is evaluateCommit for one mutation, with writes in place of those of c. addedBytes
-// sums the values that the mutations have read.
+// sums the values that the mutations have read. A mutation that fails its condition or bound only adds
+// to the report of c.
 func (v *rowView) evaluateMutation(c *transaction, writes *writeset.Set, mutation *api.Mutation, addedBytes *int) *api.Outcome {
 	if condition := mutation.GetCondition(); condition != nil {
 		// Validation does not ensure that a write precedes the condition.
@@ -71,10 +72,10 @@ func (v *rowView) evaluateMutation(c *transaction, writes *writeset.Set, mutatio
 			*addedBytes += len(value.Value)
 		}
 		if *addedBytes > api.MaxAddedBytes {
-			return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, condition.Key)
+			return c.newInvalidAddOutcome(condition.Key)
 		}
 		if !isSatisfied(condition, value) {
-			return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, condition.Key)
+			c.commit.report.AddFailure(condition.Key)
 		}
 		return nil
 	}
@@ -86,10 +87,11 @@ func (v *rowView) evaluateMutation(c *transaction, writes *writeset.Set, mutatio
 	balance, suffix, ok := parseBalance(value)
 	sum := balance + mutation.Delta
 	if *addedBytes += len(value.Value); !ok || (sum < balance) != (mutation.Delta < 0) || *addedBytes > api.MaxAddedBytes {
-		return newKeyAbort(api.AbortCause_ABORT_CAUSE_INVALID_ADD, mutation.Key)
+		return c.newInvalidAddOutcome(mutation.Key)
 	}
 	if mutation.Floor != nil && sum < *mutation.Floor || mutation.Ceiling != nil && sum > *mutation.Ceiling {
-		return newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, mutation.Key)
+		c.commit.report.AddFailure(mutation.Key)
+		return nil
 	}
 	writes.Put(&api.Mutation{Key: mutation.Key, Value: api.FormatInteger(sum, suffix)})
 	return nil
@@ -102,8 +104,12 @@ func parseBalance(value *api.Value) (balance int64, suffix []byte, ok bool) {
 	return api.ParseInteger(value.Value)
 }
 
-func newKeyAbort(cause api.AbortCause, key []byte) *api.Outcome {
-	outcome := api.NewAbortedOutcome(cause)
+// newInvalidAddOutcome reports the earlier failures of the commit instead, if it has any.
+func (c *transaction) newInvalidAddOutcome(key []byte) *api.Outcome {
+	if c.commit.report.HasFailure() {
+		return c.commit.report.Finish(nil)
+	}
+	outcome := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_INVALID_ADD)
 	outcome.Key = key
 	return outcome
 }

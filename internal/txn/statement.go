@@ -149,14 +149,10 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 		return
 	}
 	if len(statement.Mutations) > 0 && c.bufferedSequence != c.sequence {
-		for _, mutation := range statement.Mutations {
-			if !m.acquireLock(c, lock.Lock{Key: mutation.Key, Mode: lock.Exclusive}) {
-				return
-			}
+		if !m.bufferWrites(c, statement.Mutations) {
+			return
 		}
-		c.writes.PutPacked(statement.Mutations)
 		c.bufferedSequence = c.sequence
-		c.KeepLocks()
 	}
 	if m.shouldSpill(c) {
 		if !m.abortStaleSpill(c, statement.Header) {
@@ -173,12 +169,8 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 		}
 	}
 	result := &api.ReadResult{}
-	if page := statement.Range; page != nil {
-		// The page's extent is known only after reading it.
-		result.Rows, result.ResumeKey = c.read.scan.page.GetRows()
-		if covered, ok := getPageLock(page, result.ResumeKey); ok && !m.acquireReadLock(c, covered) {
-			return
-		}
+	if statement.Range != nil && !m.executePage(c, statement.Range, result) {
+		return
 	}
 	result.Values = storage.ReadValues(&m.partition.Rows, m.Settings.StepBytes, statement.Keys, func(read *api.KeyRead) *api.Value { return m.rows.readKey(c, read.Key) })
 	if service.ReserveResult(&m.leader, c.call, result, m, (*Manager).retryStatement) {
@@ -186,14 +178,16 @@ func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 	}
 }
 
-// getPageLock returns the lock on the keys that a page covers, or false if it
-// covers none.
-func getPageLock(page *api.RangeRead, resumeKey []byte) (lock.Lock, bool) {
-	covered := lock.Lock{Key: page.Start, End: page.End, IsRange: true, Mode: lock.Shared}
-	if len(resumeKey) > 0 {
-		covered.End = resumeKey
+// bufferWrites reports whether c has the locks of writes, and has added them to its own.
+func (m *Manager) bufferWrites(c *transaction, writes []*api.Mutation) bool {
+	for _, write := range writes {
+		if !m.acquireLock(c, lock.Lock{Key: write.Key, Mode: lock.Exclusive}) {
+			return false
+		}
 	}
-	return covered, api.IsBeforeEnd(covered.Key, covered.End)
+	c.writes.PutPacked(writes)
+	c.KeepLocks()
+	return true
 }
 
 // acquireReadLock escalates first if c has too many locks of the mode, which bounds

@@ -1,11 +1,17 @@
 package txn
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
+
+// maxDeletedPageRows bounds the time for which one page of a range delete occupies the loop.
+const maxDeletedPageRows = 256
 
 // pendingPage is the scan of a transaction's request.
 type pendingPage struct {
@@ -28,7 +34,11 @@ func (m *Manager) preparePage(c *transaction, bounds *api.RangeRead) bool {
 		if m.leader.IsFrozen() || c.read.scan != scan {
 			return nil, nil
 		}
-		page, read := m.partition.Rows.OpenPage(storage.View{TransactionID: c.ID[:]}, bounds, c.writes.ListRange(bounds.Start, bounds.End))
+		limited := bounds.GetCoveredPart(nil)
+		if bounds.Delete {
+			limited.Limit = min(cmp.Or(bounds.Limit, maxDeletedPageRows), maxDeletedPageRows)
+		}
+		page, read := m.partition.Rows.OpenPage(storage.View{TransactionID: c.ID[:]}, limited, c.writes.ListRange(bounds.Start, bounds.End))
 		return read, m.leader.SkipIfFrozen(func() {
 			if scan.page = page; c.read.scan == scan && c.call.GetRequest().GetStatement() != nil && c.sequence == scan.sequence {
 				m.executeCall(c)
@@ -36,4 +46,33 @@ func (m *Manager) preparePage(c *transaction, bounds *api.RangeRead) bool {
 		})
 	})
 	return false
+}
+
+// executePage reports whether c holds the locks of its prepared page, which result then has.
+func (m *Manager) executePage(c *transaction, bounds *api.RangeRead, result *api.ReadResult) bool {
+	// The page's extent is known only after reading it.
+	result.Rows, result.ResumeKey = c.read.scan.page.GetRows()
+	result.HasRangeOptions = bounds.HasOptions()
+	if covered, ok := getPageLock(bounds, result.ResumeKey); ok && !m.acquireReadLock(c, covered) {
+		return false
+	}
+	if !bounds.Delete {
+		return true
+	}
+	deletes := make([]*api.Mutation, len(result.Rows))
+	for index, row := range result.Rows {
+		deletes[index] = &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: row.Key}
+	}
+	if !m.bufferWrites(c, deletes) {
+		return false
+	}
+	// The page lacks these writes, so a repeated statement must read another.
+	result.Rows, c.read.scan = nil, nil
+	return true
+}
+
+// getPageLock returns the lock on the keys that a page covers, or false if it covers none.
+func getPageLock(page *api.RangeRead, resumeKey []byte) (lock.Lock, bool) {
+	covered := page.GetCoveredPart(resumeKey)
+	return lock.Lock{Key: covered.Start, End: covered.End, IsRange: true, Mode: lock.Shared}, !covered.IsEmpty()
 }

@@ -146,6 +146,8 @@ type commitProgress struct {
 	// uncheckedConditions is not nil while the commit holds all its locks and has checked
 	// the other conditions. They are in key order.
 	uncheckedConditions []*api.Condition
+	// report has the failures among the checked conditions and the evaluated mutations.
+	report api.ConditionReport
 	// large is not nil while the commit is executed in steps.
 	large *largeCommit
 	// participantDeadline ends the wait for an unknown participant. It is 0 before the first such wait.

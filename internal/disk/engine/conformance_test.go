@@ -132,6 +132,18 @@ func checkIterator(t rapid.TB, iterator Iterator, span Span, content model) {
 	}
 }
 
+func checkDescendingIterator(t rapid.TB, iterator Iterator, span Span, content model) {
+	defer iterator.Close()
+	for _, key := range slices.Backward(slices.Sorted(maps.Keys(content))) {
+		if containsKey(span, key) && (!iterator.Previous() || string(iterator.Key()) != key || string(iterator.Value()) != content[key]) {
+			t.Fatalf("descending iterator of span %q does not continue with row %q", span, key)
+		}
+	}
+	if iterator.Previous() || iterator.Previous() {
+		t.Fatalf("descending iterator of span %q returned the further key %q", span, iterator.Key())
+	}
+}
+
 func checkReader(t *rapid.T, reader Reader, content model) {
 	key := keyGenerator.Draw(t, "key")
 	expected, expectedFound := content[string(key)]
@@ -147,6 +159,7 @@ func checkReader(t *rapid.T, reader Reader, content model) {
 	clear(value)
 	for _, span := range []Span{fullSpan, drawSpan(t)} {
 		checkIterator(t, reader.NewIterator(span), span, content)
+		checkDescendingIterator(t, reader.NewIterator(span), span, content)
 	}
 }
 

@@ -18,11 +18,13 @@ type Reader interface {
 	NewIterator(span Span) Iterator
 }
 
-// Iterator moves forward through a span. It starts before the first key.
+// Iterator moves through a span in one direction, with either Next or Previous. It starts outside the span.
 type Iterator interface {
 	// Next advances to the next key and reports whether there is one.
 	Next() bool
-	// Key and Value are valid until the next call of Next or Close.
+	// Previous is Next in descending order.
+	Previous() bool
+	// Key and Value are valid until the iterator moves or is closed.
 	Key() []byte
 	Value() []byte
 	Close()

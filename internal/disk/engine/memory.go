@@ -164,6 +164,20 @@ func (i *memoryIterator) Next() bool {
 	return found
 }
 
+func (i *memoryIterator) Previous() bool {
+	found := false
+	i.rows.DescendLessOrEqual(row{key: i.end}, func(item row) bool {
+		if item.key == i.end {
+			return true
+		}
+		if found = item.key >= i.start; found {
+			i.key, i.value, i.end = append(i.key[:0], item.key...), append(i.value[:0], item.value...), item.key
+		}
+		return false
+	})
+	return found
+}
+
 func (i *memoryIterator) Key() []byte   { return i.key }
 func (i *memoryIterator) Value() []byte { return i.value }
 

@@ -28,7 +28,7 @@ type bufferedWrite struct {
 func (v memtableView) listWrites() iter.Seq[bufferedWrite] {
 	return func(yield func(bufferedWrite) bool) {
 		defer runtime.KeepAlive(v.table)
-		for merger := newRunMerger([]memtableView{v}, nil); merger.hasRecord(); merger.skipKey() {
+		for merger := newRunMerger([]memtableView{v}, nil, false); merger.hasRecord(); merger.skipKey() {
 			if value, found := merger.getValue(); !merger.isInDeletedSpan() && !yield(bufferedWrite{merger.getKey(), value, !found}) {
 				return
 			}

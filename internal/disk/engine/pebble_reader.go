@@ -103,19 +103,28 @@ type pebbleIterator struct {
 	span   Span
 	stored *pebble.Iterator
 	views  []memtableView
-	// buffered is nil until the first call of Next.
-	buffered *runMerger
+	// buffered is nil until the first move.
+	buffered   *runMerger
+	isReversed bool
 	// At most one is set, for the source of the current key.
 	isAtStored, isAtBuffered bool
 }
 
+func (i *pebbleIterator) Previous() bool {
+	i.isReversed = true
+	return i.Next()
+}
+
 func (i *pebbleIterator) Next() bool {
 	switch {
+	case i.buffered == nil && i.isReversed:
+		i.buffered = newRunMerger(i.views, i.span.End, true)
+		i.stored.Last()
 	case i.buffered == nil:
-		i.buffered = newRunMerger(i.views, i.span.Start)
+		i.buffered = newRunMerger(i.views, i.span.Start, false)
 		i.stored.First()
 	case i.isAtStored:
-		i.stored.Next()
+		i.advanceStored()
 	case i.isAtBuffered:
 		i.buffered.skipKey()
 	}
@@ -125,14 +134,14 @@ func (i *pebbleIterator) Next() bool {
 		}
 		i.skipDeletedSpans()
 		i.isAtStored, i.isAtBuffered = i.stored.Valid(), false
-		if !i.buffered.hasRecord() || bytes.Compare(i.buffered.getKey(), i.span.End) >= 0 {
+		if !i.buffered.hasRecord() || i.isBeyondSpan(i.buffered.getKey()) {
 			return i.isAtStored
 		}
 		if i.isAtStored {
-			if order := bytes.Compare(i.stored.Key(), i.buffered.getKey()); order < 0 {
+			if order := bytes.Compare(i.stored.Key(), i.buffered.getKey()); order == 0 {
+				i.advanceStored()
+			} else if order < 0 != i.isReversed {
 				return true
-			} else if order == 0 {
-				i.stored.Next()
 			}
 		}
 		if _, found := i.buffered.getValue(); found && !i.buffered.isInDeletedSpan() {
@@ -143,6 +152,21 @@ func (i *pebbleIterator) Next() bool {
 	}
 }
 
+func (i *pebbleIterator) advanceStored() {
+	if i.isReversed {
+		i.stored.Prev()
+	} else {
+		i.stored.Next()
+	}
+}
+
+func (i *pebbleIterator) isBeyondSpan(key []byte) bool {
+	if i.isReversed {
+		return bytes.Compare(key, i.span.Start) < 0
+	}
+	return bytes.Compare(key, i.span.End) >= 0
+}
+
 // skipDeletedSpans moves stored to a key that no memtable's DeleteRange covers.
 func (i *pebbleIterator) skipDeletedSpans() {
 	for i.stored.Valid() {
@@ -150,7 +174,11 @@ func (i *pebbleIterator) skipDeletedSpans() {
 		if span == nil {
 			return
 		}
-		i.stored.SeekGE(span.End)
+		if i.isReversed {
+			i.stored.SeekLT(span.Start)
+		} else {
+			i.stored.SeekGE(span.End)
+		}
 	}
 	i.engine.options.checkError("iterate", i.stored.Error())
 }

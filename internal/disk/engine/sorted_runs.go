@@ -49,9 +49,9 @@ func mergeRuns(table *memtable, runs []sortedRun) sortedRun {
 		recordCount += len(run.offsets)
 	}
 	merged := sortedRun{offsets: make([]uint32, 0, recordCount), tier: runs[0].tier + 1}
-	for merger := newRunMerger([]memtableView{{table: table, runs: runs}}, nil); merger.hasRecord(); merger.skipKey() {
-		merged.offsets = append(merged.offsets, merger.cursors[0].offsets[0])
-		merged.maxOffset = max(merged.maxOffset, merger.cursors[0].offsets[0])
+	for merger := newRunMerger([]memtableView{{table: table, runs: runs}}, nil, false); merger.hasRecord(); merger.skipKey() {
+		merged.offsets = append(merged.offsets, merger.cursors[0].offset)
+		merged.maxOffset = max(merged.maxOffset, merger.cursors[0].offset)
 	}
 	return merged
 }
@@ -60,8 +60,10 @@ func mergeRuns(table *memtable, runs []sortedRun) sortedRun {
 type runCursor struct {
 	records records
 	offsets []uint32
-	// key is that of offsets[0].
-	key []byte
+	// offset is the first of offsets, or the last if isReversed. key is that of its record.
+	offset     uint32
+	isReversed bool
+	key        []byte
 	// age is the index of the run's memtable, which is 0 for the newest.
 	age int
 	// readCount counts the records that the cursor has passed.
@@ -72,9 +74,9 @@ type runCursor struct {
 
 func (c *runCursor) isBefore(other *runCursor) bool {
 	if order := bytes.Compare(c.key, other.key); order != 0 {
-		return order < 0
+		return order < 0 != c.isReversed
 	}
-	return c.age < other.age || c.age == other.age && c.offsets[0] > other.offsets[0]
+	return c.age < other.age || c.age == other.age && c.offset > other.offset
 }
 
 func (c *runCursor) getMaxOffset() uint32 {
@@ -86,17 +88,36 @@ func (c *runCursor) getMaxOffset() uint32 {
 
 // advance reports whether there is another record.
 func (c *runCursor) advance() bool {
-	if c.offsets = c.offsets[1:]; len(c.offsets) == 0 {
-		return false
+	if c.isReversed {
+		return c.moveTo(c.offsets[:len(c.offsets)-1])
 	}
 	if c.readCount++; c.readCount%prefetchCount == 0 {
-		c.records.prefetchKeys(c.offsets[:min(prefetchCount, len(c.offsets))])
+		c.records.prefetchKeys(c.offsets[1:min(prefetchCount+1, len(c.offsets))])
 	}
-	c.key = c.records.getKey(c.offsets[0])
+	return c.moveTo(c.offsets[1:])
+}
+
+// seek skips the keys below boundary or, in reverse, all others. It reports whether a record remains.
+func (c *runCursor) seek(boundary []byte) bool {
+	higher := skipBefore(c.records, c.offsets, boundary)
+	if c.isReversed {
+		return c.moveTo(c.offsets[:len(c.offsets)-len(higher)])
+	}
+	return c.moveTo(higher)
+}
+
+func (c *runCursor) moveTo(unread []uint32) (hasRecord bool) {
+	if c.offsets = unread; len(unread) == 0 {
+		return false
+	}
+	if c.offset = unread[0]; c.isReversed {
+		c.offset = unread[len(unread)-1]
+	}
+	c.key = c.records.getKey(c.offset)
 	return true
 }
 
-// runMerger yields the newest record of each key in some memtables, in key order.
+// runMerger yields the newest record of each key in some memtables, in ascending or descending order.
 type runMerger struct {
 	// views is newest first, and keeps the memtables alive.
 	views []memtableView
@@ -104,15 +125,16 @@ type runMerger struct {
 	cursors []*runCursor
 }
 
-// newRunMerger returns a merger at the first key that is not before start.
-func newRunMerger(views []memtableView, start []byte) *runMerger {
+// newRunMerger returns a merger of the keys from boundary on or, if isReversed, of those below it.
+func newRunMerger(views []memtableView, boundary []byte, isReversed bool) *runMerger {
 	merger := &runMerger{views: views}
 	var cursors []runCursor
 	for age, view := range views {
 		cursors = slices.Grow(cursors, len(view.runs))
 		for _, run := range view.runs {
-			if offsets := skipBefore(view.table.records, run.offsets, start); len(offsets) > 0 {
-				cursors = append(cursors, runCursor{records: view.table.records, offsets: offsets, key: view.table.records.getKey(offsets[0]), age: age, maxOffset: run.maxOffset})
+			cursor := runCursor{records: view.table.records, offsets: run.offsets, isReversed: isReversed, age: age, maxOffset: run.maxOffset}
+			if cursor.seek(boundary) {
+				cursors = append(cursors, cursor)
 			}
 		}
 	}
@@ -130,13 +152,13 @@ func (m *runMerger) getKey() []byte { return m.cursors[0].key }
 
 // getValue returns the value of the current key, unless its record is a deletion.
 func (m *runMerger) getValue() (value []byte, found bool) {
-	return m.cursors[0].records.getValue(m.cursors[0].offsets[0])
+	return m.cursors[0].records.getValue(m.cursors[0].offset)
 }
 
 // isInDeletedSpan reports whether a later DeleteRange covers the current record.
 func (m *runMerger) isInDeletedSpan() bool {
 	cursor := m.cursors[0]
-	return m.views[cursor.age].deleted.deletesRecord(cursor.key, cursor.offsets[0]) || findDeletedSpan(m.views[:cursor.age], cursor.key) != nil
+	return m.views[cursor.age].deleted.deletesRecord(cursor.key, cursor.offset) || findDeletedSpan(m.views[:cursor.age], cursor.key) != nil
 }
 
 // findDeletedSpan returns a deleted span of any of views that contains key, or nil.
@@ -152,12 +174,13 @@ func findDeletedSpan(views []memtableView, key []byte) *deletedSpan {
 // skipKey moves past all records of the current key.
 func (m *runMerger) skipKey() {
 	for key := m.getKey(); m.hasRecord() && bytes.Equal(m.getKey(), key); {
-		m.skipRecord()
+		m.reorderCursors(m.cursors[0].advance())
 	}
 }
 
-func (m *runMerger) skipRecord() {
-	if last := len(m.cursors) - 1; !m.cursors[0].advance() {
+// reorderCursors follows a move of the first cursor.
+func (m *runMerger) reorderCursors(hasRecord bool) {
+	if last := len(m.cursors) - 1; !hasRecord {
 		m.cursors[0], m.cursors = m.cursors[last], m.cursors[:last]
 	}
 	m.siftDown(0)
@@ -174,9 +197,11 @@ func (m *runMerger) skipDeletedKey() {
 			return
 		}
 	}
-	remainingCount := len(skipBefore(cursor.records, cursor.offsets, span.End))
-	cursor.offsets = cursor.offsets[len(cursor.offsets)-remainingCount-1:]
-	m.skipRecord()
+	if cursor.isReversed {
+		m.reorderCursors(cursor.seek(span.Start))
+	} else {
+		m.reorderCursors(cursor.seek(span.End))
+	}
 }
 
 func (m *runMerger) siftDown(index int) {

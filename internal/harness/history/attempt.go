@@ -49,7 +49,13 @@ func (a *attempt) end(err error) error {
 	}
 	a.record.Outcome, a.record.Error = OutcomeAborted, err.Error()
 	if failed, isFailed := errors.AsType[*client.ConditionError](err); isFailed {
-		a.record.FailedKey = string(failed.Key)
+		for _, operation := range a.record.Operations {
+			if key := []byte(operation.Key); failed.HasFailed(key) {
+				a.record.FailedKeys = append(a.record.FailedKeys, operation.Key)
+			} else if failed.HasPassed(key) {
+				a.record.PassedKeys = append(a.record.PassedKeys, operation.Key)
+			}
+		}
 	}
 	if unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown {
 		a.record.Outcome = OutcomeUnknown
@@ -102,7 +108,11 @@ func (a *attempt) getKeys(ctx context.Context, keys []string, isForUpdate bool) 
 // scanRange stops after rowLimit rows. It records the part of the range that it saw.
 func (a *attempt) scanRange(ctx context.Context, start, end string, rowLimit int) (err error) {
 	scan := Operation{Kind: OperationScan, Key: start, End: end}
-	for row, rowErr := range a.reader.Scan(ctx, []byte(start), []byte(end)) {
+	read, isReversed := a.reader.Scan, a.drawChance(3)
+	if isReversed {
+		read = a.reader.ScanReverse
+	}
+	for row, rowErr := range read(ctx, []byte(start), []byte(end)) {
 		if a.record.Kind == KindSnapshot && a.record.Opened == 0 {
 			a.record.Opened = a.getTick()
 		}
@@ -111,11 +121,16 @@ func (a *attempt) scanRange(ctx context.Context, start, end string, rowLimit int
 		}
 		if err != nil || len(scan.Rows) == rowLimit {
 			scan.End = start
-			if len(scan.Rows) > 0 {
+			if len(scan.Rows) > 0 && isReversed {
+				scan.Key, scan.End = min(end, max(start, scan.Rows[len(scan.Rows)-1].Key)), end
+			} else if len(scan.Rows) > 0 {
 				scan.End = min(end, max(start, scan.Rows[len(scan.Rows)-1].Key+"\x00"))
 			}
 			break
 		}
+	}
+	if isReversed {
+		slices.Reverse(scan.Rows)
 	}
 	scan.Returned = a.getTick()
 	a.recordOperation(scan)

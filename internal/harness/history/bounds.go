@@ -82,7 +82,7 @@ func (c *checker) checkBounds(history *keyHistory) {
 		return
 	}
 	for _, add := range history.adds {
-		if add.transaction.FailedKey != history.key {
+		if !slices.Contains(add.transaction.FailedKeys, history.key) {
 			continue
 		}
 		started := c.selectCommittedAdds(history, func(other *Transaction) bool { return other.CommitStart <= add.transaction.End })

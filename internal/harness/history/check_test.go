@@ -59,8 +59,13 @@ func (t *Transaction) withOpenedAt(tick Tick) *Transaction {
 	return t
 }
 
+func (t *Transaction) withPassedKey(key string) *Transaction {
+	t.Outcome, t.PassedKeys = OutcomeAborted, []string{key}
+	return t
+}
+
 func (t *Transaction) withFailedKey(key string) *Transaction {
-	t.Outcome, t.FailedKey = OutcomeAborted, key
+	t.Outcome, t.FailedKeys = OutcomeAborted, []string{key}
 	return t
 }
 
@@ -161,6 +166,7 @@ func TestCheckClassifiesHistories(t *testing.T) {
 			newCommit(1, 2, newCappedCredit(68, 100)).withFailedKey("c"), newCommit(3, 4, newAdd(65))), AnomalyCondition},
 		{"condition fails without cause", newHistory(
 			newCommit(1, 2, Operation{Kind: OperationRequire, Key: "x"}).withFailedKey("x")), AnomalyCondition},
+		{"false condition is reported as passed", newHistory(writeX(), newCommit(3, 4, Operation{Kind: OperationRequire, Key: "x"}).withPassedKey("x")), AnomalyCondition},
 		{"condition fails", newHistory(writeX(), newCommit(3, 4, Operation{Kind: OperationRequire, Key: "x"}).withFailedKey("x")), valid},
 		{"condition fails after an aborted status", newHistory(
 			newCommit(1, 9, Operation{Kind: OperationRequire, Key: "x"}).withFailedKey("x").withOutcome(OutcomeAborted, abortedAt(2)),

@@ -86,10 +86,18 @@ func (s *gatewayStore) Get(ctx context.Context, key []byte) (value []byte, found
 
 // Scan tries one gateway, since another would read a different instant.
 func (s *gatewayStore) Scan(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error] {
+	return s.scanRange(ctx, &gatewayapi.Range{Start: start, End: end})
+}
+
+func (s *gatewayStore) ScanReverse(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error] {
+	return s.scanRange(ctx, &gatewayapi.Range{Start: start, End: end, Reverse: true})
+}
+
+func (s *gatewayStore) scanRange(ctx context.Context, bounds *gatewayapi.Range) iter.Seq2[client.Row, error] {
 	return func(yield func(client.Row, error) bool) {
 		ctx, cancel := withTimeout(ctx, gatewayCallTimeout)
 		defer cancel()
-		stream, err := s.selectGateway().Scan(ctx, &gatewayapi.ScanRequest{Range: &gatewayapi.Range{Start: start, End: end}})
+		stream, err := s.selectGateway().Scan(ctx, &gatewayapi.ScanRequest{Range: bounds})
 		for err == nil {
 			var page *gatewayapi.ScanResponse
 			if page, err = stream.Recv(); !yieldRows(page.GetRows(), yield) {

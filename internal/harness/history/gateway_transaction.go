@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/handoffdb/handoffdb/api"
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/gateway"
@@ -100,17 +102,32 @@ func (t *gatewayTransaction) readKeys(ctx context.Context, keys [][]byte, isForU
 }
 
 func (t *gatewayTransaction) Scan(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error] {
+	return t.scanRange(ctx, &api.RangeRead{Start: start, End: end})
+}
+
+func (t *gatewayTransaction) ScanReverse(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error] {
+	return t.scanRange(ctx, &api.RangeRead{Start: start, End: end, Reverse: true})
+}
+
+func (t *gatewayTransaction) DeleteRange(ctx context.Context, start, end []byte) error {
+	for _, err := range t.scanRange(ctx, &api.RangeRead{Start: start, End: end, Delete: true}) {
+		return err
+	}
+	return nil
+}
+
+func (t *gatewayTransaction) scanRange(ctx context.Context, bounds *api.RangeRead) iter.Seq2[client.Row, error] {
 	return func(yield func(client.Row, error) bool) {
-		for pageStart := start; len(pageStart) > 0; {
-			page := &gatewayapi.Range{Start: pageStart, End: end, Limit: uint32(max(t.store.drawRowLimit(), 0))}
-			response, err := t.executeStatement(ctx, start, &gatewayapi.ExecuteRequest{Scan: page})
+		for unread := bounds; ; {
+			page := &gatewayapi.Range{Start: unread.Start, End: unread.End, Limit: uint32(max(t.store.drawRowLimit(), 0)), Reverse: bounds.Reverse}
+			response, err := t.executeStatement(ctx, bounds.Start, &gatewayapi.ExecuteRequest{Scan: page, DeleteScanned: bounds.Delete})
 			if err != nil {
 				yield(client.Row{}, err)
 			}
-			if !yieldRows(response.GetRows(), yield) {
+			if !yieldRows(response.GetRows(), yield) || len(response.GetResumeKey()) == 0 {
 				return
 			}
-			pageStart = response.GetResumeKey()
+			unread = unread.GetPartAfter(response.ResumeKey)
 		}
 	}
 }
@@ -166,7 +183,9 @@ func (t *gatewayTransaction) commit(ctx context.Context) error {
 	case !t.isDecided:
 		return &client.OutcomeUnknownError{TransactionID: t.id, Cause: err}
 	case status.Code(err) == codes.FailedPrecondition:
-		return &client.ConditionError{Key: []byte(trailer.Get(gateway.FailedKeyTrailer)[0])}
+		// A gateway of format version 3 sends no report.
+		report := api.MustUnmarshal([]byte(strings.Join(trailer.Get(gateway.ConditionsTrailer), "")), &gatewayapi.ConditionReport{})
+		return &client.ConditionError{Key: []byte(trailer.Get(gateway.FailedKeyTrailer)[0]), OtherFailedKeys: report.OtherFailedKeys, PassedKeys: report.PassedKeys}
 	case err != nil:
 		t.store.abortedToken = t.token
 	}

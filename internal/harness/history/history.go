@@ -120,9 +120,10 @@ type Transaction struct {
 	// Outcome is the client's result. A transaction without a commit is aborted.
 	Outcome Outcome `json:"outcome"`
 	Error   string  `json:"error,omitempty"`
-	// FailedKey is the key of the condition or bound that the store reported as failed.
-	FailedKey string         `json:"failed_key,omitempty"`
-	Statuses  []StatusAnswer `json:"statuses,omitempty"`
+	// FailedKeys and PassedKeys are those whose conditions or bounds the store reported with a failure.
+	FailedKeys []string       `json:"failed_keys,omitempty"`
+	PassedKeys []string       `json:"passed_keys,omitempty"`
+	Statuses   []StatusAnswer `json:"statuses,omitempty"`
 }
 
 // History is the record of one run that started with none of its keys present.

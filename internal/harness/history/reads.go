@@ -47,8 +47,8 @@ func (c *checker) checkOperations(transaction *Transaction) {
 			observed.isNegated = operation.Kind == OperationRequirePresent
 			if c.isCommitted(transaction) {
 				c.checkObservation(observed)
-			} else if transaction.FailedKey == operation.Key {
-				c.checkFailedCondition(observed)
+			} else if hasPassed := slices.Contains(transaction.PassedKeys, operation.Key); hasPassed || slices.Contains(transaction.FailedKeys, operation.Key) {
+				c.checkReportedCondition(observed, hasPassed)
 			}
 		}
 	}
@@ -162,20 +162,20 @@ func (c *checker) reportLaterCommit(observed observation, writer *Transaction) {
 	c.addViolation(AnomalyLaterCommit, "%s, although it was opened before the commit of %s began", observed, writer)
 }
 
-// checkFailedCondition ends the interval with the commit call. One participant may
+// checkReportedCondition ends the interval with the commit call. One participant may
 // evaluate a condition after a status query has already reported the abort.
-func (c *checker) checkFailedCondition(required observation) {
+func (c *checker) checkReportedCondition(required observation, hasPassed bool) {
 	if findLastWrite(required.earlier, required.history.key) != nil {
 		return
 	}
 	first, limit := required.history.findVisibleVersions(required.reader.Start, required.reader.End)
 	for index := first; index < limit; index++ {
-		if !required.matches(required.history.versions[index].value) {
+		if required.matches(required.history.versions[index].value) == hasPassed {
 			return
 		}
 	}
-	c.addViolation(AnomalyCondition, "the condition of %s on %q was reported as failed, but held throughout",
-		required.reader, required.history.key)
+	c.addViolation(AnomalyCondition, "the condition of %s on %q was reported as %t, but was %t throughout",
+		required.reader, required.history.key, hasPassed, !hasPassed)
 }
 
 // explainImpossibleRead classifies an observation that matches no visible

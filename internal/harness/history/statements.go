@@ -19,7 +19,7 @@ var (
 	readStatements      = append([]statement{(*attempt).getRandomKeys}, snapshotStatements...)
 	readWriteStatements = append([]statement{
 		(*attempt).updateRegisters, (*attempt).updateRegisters, (*attempt).writeRandomSlot,
-		(*attempt).scanAndWriteSlot, (*attempt).insertTicket, (*attempt).flushWrites,
+		(*attempt).scanAndWriteSlot, (*attempt).insertTicket, (*attempt).flushWrites, (*attempt).deleteOwnSlots,
 	}, readStatements...)
 )
 
@@ -89,6 +89,21 @@ func (a *attempt) writeSlot(ctx context.Context, group string) error {
 }
 
 func (a *attempt) writeRandomSlot(ctx context.Context) error { return a.writeSlot(ctx, a.drawGroup()) }
+
+// deleteOwnSlots deletes the range of the worker's slots in one group.
+func (a *attempt) deleteOwnSlots(ctx context.Context) error {
+	group, keys := a.drawGroup(), make([]string, slotsPerWorker)
+	for index := range keys {
+		if keys[index] = formatSlot(group, a.index, index); !a.isWritable(keys[index]) {
+			return nil
+		}
+	}
+	a.ownedVersion++
+	for _, key := range keys {
+		a.recordDelete(key, a.ownedVersion)
+	}
+	return a.txn.DeleteRange(ctx, []byte(keys[0]), []byte(formatSlot(group, a.index+1, 0)))
+}
 
 // scanAndWriteSlot causes write skew if range locks fail.
 func (a *attempt) scanAndWriteSlot(ctx context.Context) error {

@@ -17,6 +17,7 @@ type commitOperation = gatewayapi.Operation
 type reader interface {
 	Get(ctx context.Context, key []byte) (value []byte, found bool, err error)
 	Scan(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error]
+	ScanReverse(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error]
 }
 
 // store is what the Go client and the gateways have in common. It returns the errors
@@ -38,6 +39,7 @@ type transaction interface {
 	GetManyForUpdate(ctx context.Context, keys ...[]byte) ([]client.Value, error)
 	Put(ctx context.Context, key, value []byte) error
 	Delete(ctx context.Context, key []byte) error
+	DeleteRange(ctx context.Context, start, end []byte) error
 	Flush(ctx context.Context) error
 	Rollback()
 	addOperations(ctx context.Context, operations []*commitOperation) error
@@ -45,6 +47,10 @@ type transaction interface {
 }
 
 type clientStore struct{ *client.Client }
+
+func (s clientStore) ScanReverse(ctx context.Context, start, end []byte) iter.Seq2[client.Row, error] {
+	return s.Client.ScanReverse(ctx, start, end, 0)
+}
 
 func (s clientStore) beginTransaction(_ *attempt, timeout time.Duration, canRebuild bool) transaction {
 	if canRebuild {

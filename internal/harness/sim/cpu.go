@@ -79,8 +79,11 @@ type chargedIterator struct {
 	process *Process
 }
 
-func (i chargedIterator) Next() bool {
-	if !i.Iterator.Next() {
+func (i chargedIterator) Next() bool     { return i.chargeMove(i.Iterator.Next()) }
+func (i chargedIterator) Previous() bool { return i.chargeMove(i.Iterator.Previous()) }
+
+func (i chargedIterator) chargeMove(hasRow bool) bool {
+	if !hasRow {
 		return false
 	}
 	i.process.waitForRow(i.Key())

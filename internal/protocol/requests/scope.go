@@ -65,7 +65,7 @@ func visitStatement(request *api.Request, visitor ScopeVisitor) {
 		visitor.VisitKey(GetReadAccess(read.ForUpdate), read.Key)
 	}
 	if page := statement.GetRange(); page != nil {
-		visitor.VisitRange(KeyRead, page.Start, page.End)
+		visitor.VisitRange(GetReadAccess(page.Delete), page.Start, page.End)
 	}
 }
 

@@ -180,6 +180,9 @@ func validateRecordNotice(c requestCheck, request *api.Request) error {
 func validateRead(c requestCheck, request *api.Request) error {
 	read := request.GetRead()
 	c.checkReads(len(read.Keys), read.Range)
+	if read.Range.GetDelete() {
+		c.record(errors.New("a range can be deleted only in a statement"))
+	}
 	if read.Timestamp < 0 {
 		c.record(fmt.Errorf("timestamp is %d, expected at least 0", read.Timestamp))
 	}

@@ -1,6 +1,8 @@
 package com.handoffdb.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import handoffdb.gateway.v1.GatewayOuterClass.ConditionReport;
 import handoffdb.gateway.v1.GatewayOuterClass.Result;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -13,6 +15,7 @@ import java.util.Objects;
 final class CallFailure extends Exception {
   private static final long serialVersionUID = 1;
   private static final String KEY_TRAILER = "handoffdb-key-bin";
+  private static final String CONDITIONS_TRAILER = "handoffdb-conditions-bin";
   private static final String RETRY_AFTER_TRAILER = "handoffdb-retry-after-ms";
   private static final String CAUSE_TRAILER = "handoffdb-cause";
 
@@ -41,7 +44,7 @@ final class CallFailure extends Exception {
         Objects.requireNonNullElseGet(Status.trailersFromThrowable(error), Metadata::new);
     Map<String, ByteString> trailers = new HashMap<>();
     for (String name : metadata.keys()) {
-      if (name.equals(KEY_TRAILER)) {
+      if (name.equals(KEY_TRAILER) || name.equals(CONDITIONS_TRAILER)) {
         var key = Metadata.Key.of(name, Metadata.BINARY_BYTE_MARSHALLER);
         trailers.put(name, ByteString.copyFrom(metadata.get(key)));
       } else if (name.equals(RETRY_AFTER_TRAILER) || name.equals(CAUSE_TRAILER)) {
@@ -63,6 +66,14 @@ final class CallFailure extends Exception {
 
   ByteString getKey() {
     return trailers.getOrDefault(KEY_TRAILER, ByteString.EMPTY);
+  }
+
+  ConditionReport getConditionReport() {
+    try {
+      return ConditionReport.parseFrom(trailers.getOrDefault(CONDITIONS_TRAILER, ByteString.EMPTY));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("trailer " + CONDITIONS_TRAILER + " is malformed", e);
+    }
   }
 
   Duration getRetryAfter() {

@@ -119,10 +119,20 @@ public final class HandoffClient implements AutoCloseable {
    * range that does not fit in memory, use {@link #openSnapshot}.
    */
   public List<Row> scan(KeyRange range, int limit) {
+    return listRows(range, limit, false);
+  }
+
+  /** Returns the last {@code limit} rows like {@link #scan}, in descending key order. */
+  public List<Row> scanReverse(KeyRange range, int limit) {
+    return listRows(range, limit, true);
+  }
+
+  private List<Row> listRows(KeyRange range, int limit, boolean isReversed) {
     if (limit < 1) {
       throw new IllegalArgumentException("limit is " + limit + ", expected at least 1");
     }
-    ScanRequest request = ScanRequest.newBuilder().setRange(range.toMessage(limit)).build();
+    ScanRequest request =
+        ScanRequest.newBuilder().setRange(range.toMessage(limit, isReversed)).build();
     List<ScanResponse> pages = executeRead((gateway, deadline) ->
         GrpcCalls.startCall(gateway.channel, GatewayGrpc.getScanMethod(), request, deadline));
     return pages.stream()

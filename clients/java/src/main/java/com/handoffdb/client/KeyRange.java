@@ -22,7 +22,8 @@ public record KeyRange(ByteString start, ByteString end) {
     return new KeyRange(prefix, ByteString.EMPTY);
   }
 
-  Range toMessage(int limit) {
-    return Range.newBuilder().setStart(start).setEnd(end).setLimit(limit).build();
+  Range toMessage(int limit, boolean isReversed) {
+    return Range.newBuilder().setStart(start).setEnd(end).setLimit(limit).setReverse(isReversed)
+        .build();
   }
 }

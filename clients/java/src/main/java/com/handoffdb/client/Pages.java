@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Turns the pages of a range into a lazy stream of rows. */
 final class Pages {
-  /** The rows before {@code resumeKey}, which is empty on the last page. */
+  /** The rows up to {@code resumeKey}, which is empty on the last page. */
   record Page(List<GatewayOuterClass.Row> rows, ByteString resumeKey) {}
 
   /** A caller that stops early has locked few rows beyond those that it saw. */
@@ -19,13 +19,16 @@ final class Pages {
   private Pages() {}
 
   /** Reads the first page at once, and each further one when the stream reaches it. */
-  static Stream<Row> streamRows(KeyRange range, Function<Range, Page> readPage) {
+  static Stream<Row> streamRows(
+      KeyRange range, boolean isReversed, Function<Range, Page> readPage) {
+    Function<ByteString, KeyRange> getRest = resumeKey ->
+        isReversed ? new KeyRange(range.start(), resumeKey) : new KeyRange(resumeKey, range.end());
     return Stream.iterate(
-            readPage.apply(range.toMessage(FIRST_PAGE_ROWS)),
+            readPage.apply(range.toMessage(FIRST_PAGE_ROWS, isReversed)),
             Objects::nonNull,
             page -> page.resumeKey().isEmpty()
                 ? null
-                : readPage.apply(new KeyRange(page.resumeKey(), range.end()).toMessage(0)))
+                : readPage.apply(getRest.apply(page.resumeKey()).toMessage(0, isReversed)))
         .flatMap(page -> page.rows().stream())
         .map(Row::fromMessage);
   }

@@ -41,8 +41,17 @@ public final class Snapshot implements AutoCloseable {
    * stream fetches them a page at a time.
    */
   public Stream<Row> scan(KeyRange range) {
+    return streamRows(range, false);
+  }
+
+  /** Returns the rows like {@link #scan}, in descending key order. */
+  public Stream<Row> scanReverse(KeyRange range) {
+    return streamRows(range, true);
+  }
+
+  private Stream<Row> streamRows(KeyRange range, boolean isReversed) {
     return Pages.streamRows(
-        range, bounds -> readPage(ReadSnapshotRequest.newBuilder().setRange(bounds)));
+        range, isReversed, bounds -> readPage(ReadSnapshotRequest.newBuilder().setRange(bounds)));
   }
 
   private Pages.Page readPage(ReadSnapshotRequest.Builder request) {

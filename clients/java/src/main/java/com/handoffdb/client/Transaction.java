@@ -89,9 +89,25 @@ public final class Transaction implements AutoCloseable {
    * locks the part that it has read against writes and inserts. Consume it before the commit.
    */
   public Stream<Row> scan(KeyRange range) {
+    return streamRows(range, false, false);
+  }
+
+  /** Returns the rows like {@link #scan}, in descending key order. */
+  public Stream<Row> scanReverse(KeyRange range) {
+    return streamRows(range, true, false);
+  }
+
+  /** Removes all rows of {@code range}, and locks it against writes and inserts. */
+  public void deleteRange(KeyRange range) {
+    // The pages have no rows, but each must be requested.
+    streamRows(range, false, true).forEach(row -> {});
+  }
+
+  private Stream<Row> streamRows(KeyRange range, boolean isReversed, boolean deletesRows) {
     driver.recordKey(range.start());
-    return Pages.streamRows(range, bounds -> {
-      ExecuteResponse result = executeStatement(ExecuteRequest.newBuilder().setScan(bounds));
+    return Pages.streamRows(range, isReversed, bounds -> {
+      ExecuteResponse result = executeStatement(
+          ExecuteRequest.newBuilder().setScan(bounds).setDeleteScanned(deletesRows));
       return new Pages.Page(result.getRowsList(), result.getResumeKey());
     });
   }

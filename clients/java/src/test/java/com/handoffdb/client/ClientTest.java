@@ -59,6 +59,39 @@ class ClientTest {
   }
 
   @Test
+  void failedConditionReportsOtherKeysOfItsPartition() {
+    ByteString first = copyFromUtf8("d/1");
+    ByteString second = copyFromUtf8("d/2");
+    ByteString entry = copyFromUtf8("d/3");
+    var failure = assertThrows(ConditionFailedException.class, () -> client.apply(
+        Operation.requirePresent(first), Operation.addWithFloor(second, -1, 0),
+        Operation.insert(entry, ONE)));
+    assertEquals(List.of(true, true, false),
+        Stream.of(first, second, entry).map(failure::hasFailed).toList());
+    assertEquals(List.of(false, false, true),
+        Stream.of(first, second, entry).map(failure::hasPassed).toList());
+  }
+
+  @Test
+  void reverseScansAndRangeDeletesSpanPagesAndPartitions() {
+    List<ByteString> descendingKeys = IntStream.range(0, 1200)
+        .mapToObj(index -> copyFromUtf8(String.format("%s%04d", index < 600 ? "m" : "l", 9999 - index)))
+        .toList();
+    client.apply(descendingKeys.stream().map(key -> Operation.put(key, ONE)).toList());
+    KeyRange range = new KeyRange(copyFromUtf8("l"), copyFromUtf8("n"));
+    assertEquals(descendingKeys.subList(0, 20),
+        client.scanReverse(range, 20).stream().map(Row::key).toList());
+    try (Snapshot snapshot = client.openSnapshot(range, Duration.ofMinutes(1));
+        Transaction transaction = client.beginTransaction()) {
+      assertEquals(descendingKeys, transaction.scanReverse(range).map(Row::key).toList());
+      transaction.deleteRange(range);
+      transaction.commit();
+      assertEquals(descendingKeys, snapshot.scanReverse(range).map(Row::key).toList());
+    }
+    assertEquals(List.of(), client.scan(range, 1));
+  }
+
+  @Test
   void failedConditionNamesItsKeyInSmallAndLargeRequests() {
     ByteString key = ByteString.copyFrom(new byte[] {'c', (byte) 0xff, 0});
     for (int valueBytes : List.of(1, 1 << 20)) {
