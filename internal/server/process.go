@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/handoffdb/handoffdb/internal/util/hardware"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// ballastBytes is the least that the node allocates between two garbage
 	// collections. See journal/transport.md.
 	ballastBytes = 64 << 20
+	// hugePageHeapBytes covers the heap of a saturated node. See journal/cache-misses.md.
+	hugePageHeapBytes = 256 << 20
 )
 
 // ballast counts as live heap, so the collector lets a small heap grow by
@@ -26,9 +30,12 @@ var ballast []byte
 // cores to connections, the log and compactions.
 func GetDefaultLoopCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxDefaultLoopCount) }
 
-func allocateBallast() {
+// prepareHeap allocates the ballast, and requests huge pages for the addresses after it, which
+// the allocator uses first. The runtime never requests them, and most kernels wait for a request.
+func prepareHeap() {
 	ballast = make([]byte, ballastBytes)
-	runtime.KeepAlive(ballast)
+	hardware.AdviseHugePages(make([]byte, hugePageHeapBytes))
+	runtime.GC()
 }
 
 // getCPUTime returns the user and system time of the process, or 0 if unknown.

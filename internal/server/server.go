@@ -113,7 +113,7 @@ type Server struct {
 // directory it first waits for a cluster, until ctx ends. After an error, the process
 // must exit as well.
 func Start(ctx context.Context, config Config) (*Server, error) {
-	allocateBallast()
+	prepareHeap()
 	const warningsPerSecond, warningBurst = 1, 20
 	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst), reloads: make(chan struct{}, 1)}
 	s.conflicts, s.inputLag = make(chan error, 1), newInputLagMeter()

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/handoffdb/handoffdb/internal/util/hardware"
 )
 
 // memtableMemory is the hash table and the records of one memtable.
@@ -45,7 +47,7 @@ func (p *memtablePool) acquireMemory(slotCount, recordBytes int) (*memtableMemor
 	if err != nil {
 		return nil, err
 	}
-	adviseHugePages(mapped)
+	hardware.AdviseHugePages(mapped)
 	return &memtableMemory{bytes: mapped, slotCount: slotCount}, nil
 }
 
