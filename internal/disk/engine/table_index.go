@@ -24,8 +24,11 @@ const maxOpenedTableCount = 64
 // indexedTable is a table's key range, and its reader or nil.
 type indexedTable struct {
 	Span
-	reader    *tableReader
-	fileBytes uint64
+	reader *tableReader
+	// filter and hasDeletedSpans repeat fields of reader, so that a lookup need not load those.
+	filter          tableFilter
+	hasDeletedSpans bool
+	fileBytes       uint64
 }
 
 // tableSet is the tables of the database at one time.
@@ -52,7 +55,7 @@ type tableIndex struct {
 	readerOptions sstable.ReaderOptions
 	// metadata holds the readers' indexes and filters. refresh bounds it, not evictions.
 	metadata      *pebble.Cache
-	pools         blockPools
+	scratches     scratchPool
 	current       atomic.Pointer[tableSet]
 	residentBytes atomic.Int64
 
@@ -64,7 +67,7 @@ type tableIndex struct {
 func newTableIndex(database *pebble.DB, directory string, databaseOptions *pebble.Options, options *PebbleOptions) *tableIndex {
 	index := &tableIndex{
 		database: database, directory: directory, fileSystem: databaseOptions.FS, options: options,
-		readerOptions: databaseOptions.MakeReaderOptions(), metadata: pebble.NewCache(math.MaxInt64 / 2), pools: make(blockPools, runtime.GOMAXPROCS(0)),
+		readerOptions: databaseOptions.MakeReaderOptions(), metadata: pebble.NewCache(math.MaxInt64 / 2), scratches: make(scratchPool, runtime.GOMAXPROCS(0)),
 	}
 	index.current.Store(&tableSet{})
 	return index
@@ -74,8 +77,8 @@ func newTableIndex(database *pebble.DB, directory string, databaseOptions *pebbl
 func (x *tableIndex) close() {
 	x.replaceSet(&tableSet{}, nil)
 	x.metadata.Unref()
-	for len(x.pools) > 0 {
-		(<-x.pools).Release()
+	for len(x.scratches) > 0 {
+		(<-x.scratches).buffers.Release()
 	}
 }
 
@@ -131,19 +134,46 @@ func (x *tableIndex) getPath(info *pebble.SSTableInfo) string {
 	return x.fileSystem.PathJoin(x.directory, info.BackingSSTNum.String()+".sst")
 }
 
+// candidateTable is a table whose range contains a key, and that key's line of its filter.
+type candidateTable struct {
+	table *indexedTable
+	line  filterLine
+}
+
+// prefetchFilterLines loads all lines at once. Each may lie across two cache lines.
+//
+//go:noinline
+func prefetchFilterLines(candidates []candidateTable) (sum byte) {
+	for _, candidate := range candidates {
+		if line := candidate.line; line != nil {
+			sum += line[0] + line[len(line)-1]
+		}
+	}
+	return sum
+}
+
 // lookUpKey returns a copy of the value of key if the result is lookupFound.
 func (x *tableIndex) lookUpKey(ctx context.Context, key []byte) (value []byte, result lookupResult) {
 	set := x.acquireSet()
 	defer set.mutex.RUnlock()
+	const usualLayerCount = 32
+	hash, candidates := hashFilterKey(key), make([]candidateTable, 0, usualLayerCount)
 	for _, layer := range set.layers {
-		index := countTablesBefore(layer, key)
-		if index == len(layer) || bytes.Compare(layer[index].Start, key) > 0 {
-			continue
+		if index := countTablesBefore(layer, key); index < len(layer) && bytes.Compare(layer[index].Start, key) <= 0 {
+			candidates = append(candidates, candidateTable{&layer[index], layer[index].filter.selectLine(hash)})
 		}
-		if layer[index].reader == nil {
+	}
+	prefetchFilterLines(candidates)
+	for _, candidate := range candidates {
+		table := candidate.table
+		if table.reader == nil {
 			return nil, lookupUnsupported
 		}
-		value, result, err := layer[index].reader.lookUpKey(ctx, key, x.pools)
+		mayContain := table.filter.mayContain(candidate.line, hash)
+		if !mayContain && !table.hasDeletedSpans {
+			continue
+		}
+		value, result, err := table.reader.lookUpKey(ctx, key, mayContain, x.scratches)
 		if errors.Is(err, errNotCached) {
 			return nil, lookupUnsupported
 		}
@@ -153,6 +183,23 @@ func (x *tableIndex) lookUpKey(ctx context.Context, key []byte) (value []byte, r
 		}
 	}
 	return nil, lookupAbsent
+}
+
+// packBounds copies the bounds of each layer next to each other, so that its search loads few cache lines.
+func (s *tableSet) packBounds() {
+	for _, layer := range s.layers {
+		byteCount := 0
+		for _, table := range layer {
+			byteCount += len(table.Start) + len(table.End)
+		}
+		packed := make([]byte, 0, byteCount)
+		for index := range layer {
+			for _, bound := range []*[]byte{&layer[index].Start, &layer[index].End} {
+				packed = append(packed, *bound...)
+				*bound = slices.Clip(packed[len(packed)-len(*bound):])
+			}
+		}
+	}
 }
 
 func countTablesBefore(layer []indexedTable, key []byte) int {
@@ -186,11 +233,12 @@ func (x *tableIndex) refresh() (hasMore bool) {
 				reader = x.openReader(info, isResident)
 				openedCount++
 			}
+			table := indexedTable{Span: getTableSpan(info), reader: reader, fileBytes: info.Size}
 			if reader != nil {
 				readers[info.FileNum] = reader
 				residentBytes += reader.residentBytes
+				table.filter, table.hasDeletedSpans = reader.filter, len(reader.deleted) > 0
 			}
-			table := indexedTable{getTableSpan(info), reader, info.Size}
 			if level > 0 && index > 0 {
 				set.layers[firstLayer] = append(set.layers[firstLayer], table)
 			} else {
@@ -198,6 +246,7 @@ func (x *tableIndex) refresh() (hasMore bool) {
 			}
 		}
 	}
+	set.packBounds()
 	x.residentBytes.Store(residentBytes)
 	x.replaceSet(set, readers)
 	return hasMore

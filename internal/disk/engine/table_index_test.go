@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -73,4 +74,40 @@ func TestOpenDoesNotWaitForCompaction(t *testing.T) {
 	close(resumed)
 	waitForBacklog(t, engine, false)
 	closeTestPebble(t, engine)
+}
+
+// The tables have many index blocks, and gaps between the keys and at both ends of each block.
+func TestPointReadsFindEveryRowOfLargeTables(t *testing.T) {
+	const rowCount = 60_000
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "row/%07d/%060d", index, index) }
+	formatValue := func(index int) []byte {
+		if index%10_000 == 0 {
+			return []byte{}
+		}
+		return fmt.Appendf(nil, "%0200d", index)
+	}
+	for name, cacheBytes := range map[string]int64{"resident": 1 << 30, "not resident": 1} {
+		t.Run(name, func(t *testing.T) {
+			engine := openPebbleWith(t, PebbleOptions{fileSystem: vfs.NewMem(), CacheBytes: cacheBytes, MemtableBytes: 256 << 20})
+			batch := engine.NewBatch()
+			for index := 2; index < rowCount; index += 2 {
+				batch.Set(formatKey(index), formatValue(index))
+			}
+			batch.Commit()
+			engine.Flush()
+			maxLeafCount := 0
+			for _, table := range engine.tables.current.Load().layers[0] {
+				if index := table.reader.index; index != nil {
+					maxLeafCount = max(maxLeafCount, len(index.leaves))
+				}
+			}
+			require.Equal(t, cacheBytes > 1, maxLeafCount > 1, "%d index blocks", maxLeafCount)
+			for index := range rowCount + 2 {
+				value, found := engine.Get(formatKey(index))
+				if expected := index%2 == 0 && index > 0 && index < rowCount; found != expected || found && !bytes.Equal(value, formatValue(index)) {
+					t.Fatalf("Get(%q) = %q, %t, expected found to be %t", formatKey(index), value, found, expected)
+				}
+			}
+		})
+	}
 }

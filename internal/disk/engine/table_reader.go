@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -27,37 +26,24 @@ const (
 	lookupUnsupported
 )
 
-// blockPools keeps the buffers of finished lookups. They come from malloc, whose single
-// arena all event loops would share, and a sync.Pool would leak them.
-type blockPools chan *block.BufferPool
-
-func (p blockPools) acquirePool() *block.BufferPool {
-	select {
-	case pool := <-p:
-		return pool
-	default:
-		// A lookup holds up to two index blocks, a compressed block and its content.
-		const bufferCount = 4
-		pool := &block.BufferPool{}
-		pool.Init(bufferCount)
-		return pool
-	}
-}
-
-func (p blockPools) releasePool(pool *block.BufferPool) {
-	select {
-	case p <- pool:
-	default:
-		pool.Release()
-	}
+// storedRow is the newest version of a key in one table, if found is set.
+type storedRow struct {
+	found bool
+	// isExternal means that the value is in a blob file.
+	isExternal bool
+	trailer    pebble.InternalKeyTrailer
+	// value is a copy.
+	value []byte
 }
 
 // tableReader reads single keys of a table. It is safe for concurrent use, except for close.
 type tableReader struct {
-	// Unless isResident is set, filter is nil, and each lookup reads its part of the index.
+	// Unless isResident is set, there is no filter, and each lookup reads its part of the index.
 	isResident bool
+	// index is nil unless the table is resident and has point keys in columnar blocks.
+	index *residentIndex
 	// filter points into filterBlock.
-	filter      []byte
+	filter      tableFilter
 	filterBlock block.BufferHandle
 	// deleted holds the table's range deletions, each with its index in deletionNumbers as
 	// its offset.
@@ -88,14 +74,16 @@ func openTableReader(fileSystem vfs.FS, path string, info *pebble.SSTableInfo, o
 		return nil, errors.Join(err, readable.Close())
 	}
 	previousBytes := metadata.Size()
-	if err := errors.Join(table.loadSizes(), table.loadIndexAndFilter(file, readable.Size()), table.loadDeletedSpans()); err != nil {
+	schema, err := table.loadProperties()
+	if err := errors.Join(err, table.loadIndexAndFilter(file, readable.Size(), schema), table.loadDeletedSpans()); err != nil {
 		return nil, errors.Join(err, table.close())
 	}
 	table.residentBytes = metadata.Size() - previousBytes
 	return table, nil
 }
 
-func (t *tableReader) loadSizes() error {
+// loadProperties returns a nil schema unless the table's blocks are columnar.
+func (t *tableReader) loadProperties() (schema *pebble.KeySchema, err error) {
 	var buffers block.BufferPool
 	buffers.Init(1)
 	defer buffers.Release()
@@ -103,7 +91,7 @@ func (t *tableReader) loadSizes() error {
 	t.rowCount = properties.NumEntries
 	const trailerBytes = 8 // Pebble counts each key's sequence number.
 	t.rowBytes, t.dataBytes = properties.RawKeySize+properties.RawValueSize-min(trailerBytes*properties.NumEntries, properties.RawKeySize), properties.DataSize
-	return err
+	return t.options.KeySchemas[properties.KeySchemaName], err
 }
 
 // estimateSize spreads rowBytes evenly over the table's blocks. One block may refer to many
@@ -179,7 +167,7 @@ func (t *tableReader) sampleDeletedKeys(span Span) (keys [][]byte, err error) {
 	return keys, err
 }
 
-func (t *tableReader) loadIndexAndFilter(file vfs.File, fileBytes int64) error {
+func (t *tableReader) loadIndexAndFilter(file vfs.File, fileBytes int64, schema *pebble.KeySchema) error {
 	if !t.isResident {
 		return nil
 	}
@@ -196,7 +184,10 @@ func (t *tableReader) loadIndexAndFilter(file vfs.File, fileBytes int64) error {
 	t.filterBlock, err = t.reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, layout.Filter[0].Handle, blockkind.Filter,
 		func(*block.Metadata, []byte) error { return nil })
 	if err == nil {
-		t.filter = t.filterBlock.BlockData()
+		t.filter, err = parseTableFilter(t.filterBlock.BlockData())
+	}
+	if err == nil && schema != nil && layout.Format.BlockColumnar() {
+		t.index, err = loadResidentIndex(t.reader, layout, schema, t.options.ReaderOptions)
 	}
 	return err
 }
@@ -216,48 +207,59 @@ func (t *tableReader) loadDeletedSpans() error {
 }
 
 func (t *tableReader) close() error {
-	t.filterBlock.Release()
+	if t.filterBlock.Release(); t.index != nil {
+		t.index.close()
+	}
 	err := t.reader.Close()
 	t.options.CacheOpts.CacheHandle.EvictFile(t.options.CacheOpts.FileNum)
 	t.options.CacheOpts.CacheHandle.Close()
 	return err
 }
 
-// lookUpKey returns a copy of the value of key if the result is lookupFound.
-func (t *tableReader) lookUpKey(ctx context.Context, key []byte, pools blockPools) (value []byte, result lookupResult, err error) {
+// lookUpKey returns a copy of the value of key if the result is lookupFound. mayContain is the filter's answer.
+func (t *tableReader) lookUpKey(ctx context.Context, key []byte, mayContain bool, pool scratchPool) (value []byte, result lookupResult, err error) {
 	var deletionNumber pebble.SeqNum
 	if span := t.deleted.findSpan(key); span != nil {
 		result, deletionNumber = lookupAbsent, t.deletionNumbers[span.offset]
 	}
-	if t.filter != nil && !bloom.FilterPolicy(bloomBitsPerKey).MayContain(pebble.TableFilter, t.filter, key) {
+	if !mayContain {
 		return nil, result, nil
 	}
-	buffers := pools.acquirePool()
-	defer pools.releasePool(buffers)
-	options := t.makeIteratorOptions(buffers)
-	var blobBytes *int
-	if t.reader.Attributes.Has(sstable.AttributeBlobValues) {
-		blobBytes = new(int)
-		options.BlobContext.BlobHandleFn = makeLengthRecorder(blobBytes, options.BlobContext.BlobHandleFn)
-	}
-	iterator, err := t.reader.NewPointIter(ctx, options)
-	if err != nil {
-		return nil, result, err
+	scratch := pool.acquireScratch()
+	defer pool.releaseScratch(scratch)
+	var row storedRow
+	if t.index != nil {
+		row, err = t.index.readRow(ctx, key, scratch)
+	} else {
+		row, err = t.readRowWithIterator(ctx, key, &scratch.buffers)
 	}
 	// In an ingested table all sequence numbers are 0, so its deletions spare its own keys.
-	if row := iterator.SeekGE(key, 0); row != nil && bytes.Equal(row.K.UserKey, key) && row.SeqNum() >= deletionNumber {
-		switch row.Kind() {
-		case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
-			value, _, err = row.Value(nil)
-			value, result = append([]byte{}, value...), lookupFound
-			if blobBytes != nil && *blobBytes > 0 {
-				value, result = nil, lookupUnsupported
-			}
-		case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
-			result = lookupAbsent
-		default:
-			err = fmt.Errorf("key %q has kind %v, expected a value or a deletion", key, row.Kind())
-		}
+	if err != nil || !row.found || row.trailer.SeqNum() < deletionNumber {
+		return nil, result, err
 	}
-	return value, result, errors.Join(err, iterator.Close())
+	switch row.trailer.Kind() {
+	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+		if row.isExternal {
+			return nil, lookupUnsupported, nil
+		}
+		return row.value, lookupFound, nil
+	case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
+		return nil, lookupAbsent, nil
+	}
+	return nil, result, fmt.Errorf("key %q has kind %v, expected a value or a deletion", key, row.trailer.Kind())
+}
+
+func (t *tableReader) readRowWithIterator(ctx context.Context, key []byte, buffers *block.BufferPool) (row storedRow, err error) {
+	options, blobBytes := t.makeIteratorOptions(buffers), 0
+	options.BlobContext.BlobHandleFn = makeLengthRecorder(&blobBytes, options.BlobContext.BlobHandleFn)
+	iterator, err := t.reader.NewPointIter(ctx, options)
+	if err != nil {
+		return row, err
+	}
+	if next := iterator.SeekGE(key, 0); next != nil && bytes.Equal(next.K.UserKey, key) {
+		var value []byte
+		value, _, err = next.Value(nil)
+		row = storedRow{true, blobBytes > 0, next.K.Trailer, append([]byte{}, value...)}
+	}
+	return row, errors.Join(err, iterator.Close())
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/handoffdb/handoffdb/internal/util/hardware"
 )
 
 const (
@@ -39,9 +41,8 @@ func (r records) getValue(offset uint32) (value []byte, found bool) {
 //
 //go:noinline
 func (r records) prefetchKeys(offsets []uint32) (sum byte) {
-	const cacheLineBytes = 64
 	for _, offset := range offsets {
-		sum += r[offset] + r[min(int(offset)+cacheLineBytes, len(r)-1)]
+		sum += r[offset] + r[min(int(offset)+hardware.CacheLineBytes, len(r)-1)]
 	}
 	return sum
 }
