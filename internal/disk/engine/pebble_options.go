@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -210,7 +211,7 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 	return options
 }
 
-// pebbleLogger implements pebble.Logger.
+// pebbleLogger implements pebble.LoggerAndTracer.
 type pebbleLogger struct {
 	options *PebbleOptions
 }
@@ -222,6 +223,10 @@ func (l pebbleLogger) Infof(format string, arguments ...any) {
 func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.options.Logger.Error("storage engine error", "detail", fmt.Sprintf(format, arguments...))
 }
+
+func (pebbleLogger) IsTracingEnabled(context.Context) bool { return false }
+
+func (pebbleLogger) Eventf(context.Context, string, ...any) {}
 
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.options.checkError("internal check", fmt.Errorf(format, arguments...))

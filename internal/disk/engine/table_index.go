@@ -69,6 +69,8 @@ func newTableIndex(database *pebble.DB, directory string, databaseOptions *pebbl
 		database: database, directory: directory, fileSystem: databaseOptions.FS, options: options,
 		readerOptions: databaseOptions.MakeReaderOptions(), metadata: pebble.NewCache(math.MaxInt64 / 2), scratches: make(scratchPool, runtime.GOMAXPROCS(0)),
 	}
+	// A block.Reader calls it after a slow read, and has no default.
+	index.readerOptions.LoggerAndTracer = pebbleLogger{options}
 	index.current.Store(&tableSet{})
 	return index
 }

@@ -111,3 +111,19 @@ func TestPointReadsFindEveryRowOfLargeTables(t *testing.T) {
 		})
 	}
 }
+
+// Pebble traces a read of 5 ms or more.
+func TestPointReadSurvivesSlowDisk(t *testing.T) {
+	var delay atomic.Int64
+	engine := openTestPebble(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		time.Sleep(time.Duration(delay.Load()))
+		return nil
+	})))
+	defer closeTestPebble(t, engine)
+	commitRows(engine, model{"key": "value"})
+	engine.Flush()
+	delay.Store(int64(10 * time.Millisecond))
+	value, _ := engine.Get([]byte("key"))
+	delay.Store(0)
+	require.Equal(t, "value", string(value))
+}
