@@ -32,7 +32,8 @@ func (j *writeJournal) recordKey(key []byte) {
 	if len(j.keys) == 2*maxJournalKeyCount {
 		j.keys = slices.Delete(j.keys, 0, maxJournalKeyCount)
 	}
-	j.keys = append(j.keys, key)
+	// key would retain its whole entry.
+	j.keys = append(j.keys, bytes.Clone(key))
 	j.endPosition++
 }
 

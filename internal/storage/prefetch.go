@@ -17,14 +17,13 @@ type Prober struct {
 	partition *Partition
 	// remainingBytes bounds the probes, as a Meter counts them.
 	maxBytes, remainingBytes int
-	rowKey                   []byte
 	coldKeys                 [][]byte
 	coldSpans                []engine.Span
 }
 
 // Start begins a series of probes, which covers up to about maxBytes of reads.
 func (p *Prober) Start(partition *Partition, maxBytes int) {
-	*p = Prober{partition: partition, maxBytes: maxBytes, remainingBytes: maxBytes, rowKey: p.rowKey}
+	*p = Prober{partition: partition, maxBytes: maxBytes, remainingBytes: maxBytes}
 }
 
 // ProbeKey covers a request's key: all its intents, which the lock test reads, and
@@ -41,14 +40,13 @@ func (p *Prober) probeLayers(key []byte, readsRow, readsUncommitted bool) {
 		}
 	}
 	if readsRow && p.remainingBytes > 0 {
-		p.rowKey = append(append(p.rowKey[:0], prefixRow, p.partition.table), key...)
-		p.probeEngineKey(p.rowKey)
+		p.probeEngineKey(p.partition.store.formatRowKey(p.partition.table, key))
 	}
 }
 
 func (p *Prober) probeEngineKey(key []byte) {
 	store := p.partition.store
-	if _, isBuffered := store.writes[string(key)]; isBuffered {
+	if store.writes.findWrite(key) != nil {
 		p.remainingBytes -= pointReadBytes
 		return
 	}

@@ -181,7 +181,7 @@ func (l *RowLoader) newJob() (run, done func()) {
 	store := l.source.store
 	for count := 0; count < jobKeyCount && l.hasUnstartedKeys(); count++ {
 		row, rowKey := l.retainNextRow()
-		if _, isBuffered := store.writes[string(rowKey)]; isBuffered || row.isLoaded {
+		if store.writes.findWrite(rowKey) != nil || row.isLoaded {
 			l.loadOnLoop(row, rowKey)
 		} else {
 			reads = append(reads, rowRead{row: row, writeCount: row.writeCount, rowKey: rowKey})

@@ -66,7 +66,7 @@ func (r *Rows) Get(view View, key []byte) *api.Value {
 			return GetWrittenValue(write)
 		}
 	}
-	value, found := r.getRow(makeRowKey(r.table, key))
+	value, found := r.getRow(r.store.formatRowKey(r.table, key))
 	return &api.Value{Found: found, Value: value}
 }
 
@@ -194,13 +194,11 @@ func (r *Rows) newEngineSource(span engine.Span, isReversed bool, prefixLength i
 }
 
 func (r *Rows) writeRow(write *api.Mutation, timestamp int64) {
-	rowKey := makeRowKey(r.table, write.Key)
-	// write.Key would retain the whole entry.
-	r.journal.recordKey(rowKey[len(rowKey)-len(write.Key):])
+	r.journal.recordKey(write.Key)
 	isIncrement, keepsHistory := write.Kind == api.MutationKind_MUTATION_KIND_ADD, r.history.hasPins()
 	var previous *api.Value
 	if isIncrement || keepsHistory {
-		value, found := r.getRow(rowKey)
+		value, found := r.getRow(r.store.formatRowKey(r.table, write.Key))
 		previous = &api.Value{Found: found, Value: value}
 	}
 	if keepsHistory {
@@ -210,6 +208,7 @@ func (r *Rows) writeRow(write *api.Mutation, timestamp int64) {
 	if isIncrement {
 		value = addIncrement(previous.Value, write.Delta)
 	}
+	rowKey := r.store.formatRowKey(r.table, write.Key)
 	if r.retained.recordWrite(write.Key, value, found); found {
 		r.store.set(rowKey, value)
 	} else {

@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"maps"
+	"bytes"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
@@ -27,7 +27,9 @@ type Store struct {
 	readBytes int
 	clock     readClock
 
-	writes map[string]bufferedWrite
+	writes writeTable
+	// rowKey is the result of formatRowKey.
+	rowKey []byte
 	// bufferedBytes were added since the last flush, which left deferredBytes.
 	bufferedBytes, deferredBytes int
 	// deletedSpans apply after writes. Reads do not see them, so the entry that
@@ -36,16 +38,11 @@ type Store struct {
 	modified     []*Partition
 }
 
-type bufferedWrite struct {
-	value    []byte
-	isDelete bool
-}
-
 // NewStore returns a store that buffers about bufferLimit bytes.
 func NewStore(target engine.Engine, bufferLimit int) *Store {
 	return &Store{
 		outcomeFilter: newOutcomeFilter(bufferLimit / 2),
-		engine:        target, bufferLimit: bufferLimit, maxBatchBytes: defaultMaxBatchBytes, writes: make(map[string]bufferedWrite),
+		engine:        target, bufferLimit: bufferLimit, maxBatchBytes: defaultMaxBatchBytes,
 	}
 }
 
@@ -73,27 +70,27 @@ func (s *Store) flushExcept(isDeferred func(*Partition) bool) {
 			partition.saveState()
 		}
 	}
-	batch, kept := s.engine.NewBatch(), make(map[string]bufferedWrite)
-	var keyBuffer []byte
-	s.deferredBytes = 0
-	for _, key := range slices.Sorted(maps.Keys(s.writes)) {
-		keyBuffer = append(keyBuffer[:0], key...)
-		switch write := s.writes[key]; {
-		case slices.ContainsFunc(deferredSpans, func(span engine.Span) bool { return string(span.Start) <= key && key < string(span.End) }):
-			kept[key] = write
-			s.deferredBytes += len(key) + len(write.value)
+	batch := s.engine.NewBatch()
+	var kept writeTable
+	for write := range s.writes.drainWrites() {
+		switch key, value := s.writes.getKey(write), s.writes.getValue(write); {
+		case slices.ContainsFunc(deferredSpans, func(span engine.Span) bool {
+			return bytes.Compare(span.Start, key) <= 0 && bytes.Compare(key, span.End) < 0
+		}):
+			kept.addWrite(key, value, write.isDelete)
 		case write.isDelete:
-			batch.Delete(keyBuffer)
+			batch.Delete(key)
 		default:
-			batch.Set(keyBuffer, write.value)
+			batch.Set(key, value)
 		}
 	}
 	for _, span := range s.deletedSpans {
 		batch.DeleteRange(span)
 	}
 	batch.Commit()
-	clear(s.writes)
-	maps.Copy(s.writes, kept)
+	if s.deferredBytes = len(kept.data); len(kept.writes) > 0 {
+		s.writes = kept
+	}
 	s.bufferedBytes, s.deletedSpans, s.modified = 0, nil, deferred
 }
 
@@ -110,9 +107,12 @@ func (s *Store) endEntry() {
 
 // get returns a value that the caller must not modify.
 func (s *Store) get(key []byte) (value []byte, found bool) {
-	if write, isBuffered := s.writes[string(key)]; isBuffered {
-		s.readBytes += len(write.value) + pointReadBytes
-		return write.value, !write.isDelete
+	if write := s.writes.findWrite(key); write != nil {
+		if !write.isDelete {
+			value = append([]byte{}, s.writes.getValue(*write)...)
+		}
+		s.readBytes += len(value) + pointReadBytes
+		return value, !write.isDelete
 	}
 	s.readBytes += s.clock.measureRead(func() int {
 		value, found = s.engine.Get(key)
@@ -121,14 +121,19 @@ func (s *Store) get(key []byte) (value []byte, found bool) {
 	return value, found
 }
 
-// set retains value.
+// formatRowKey is makeRowKey without the allocation. Its result is valid until its next call.
+func (s *Store) formatRowKey(table byte, key []byte) []byte {
+	s.rowKey = append(append(s.rowKey[:0], prefixRow, table), key...)
+	return s.rowKey
+}
+
 func (s *Store) set(key, value []byte) {
-	s.writes[string(key)] = bufferedWrite{value: value}
+	s.writes.addWrite(key, value, false)
 	s.bufferedBytes += len(key) + len(value)
 }
 
 func (s *Store) delete(key []byte) {
-	s.writes[string(key)] = bufferedWrite{isDelete: true}
+	s.writes.addWrite(key, nil, true)
 	s.bufferedBytes += len(key)
 }
 
