@@ -30,7 +30,7 @@ var ErrTooManyElements = fmt.Errorf("request has more than %d operations, keys a
 // fields, which the generated decoders retain unchecked, and on which proto.Equal panics.
 func MeasureOverhead(encoded []byte, descriptor protoreflect.MessageDescriptor) (byteCount int, err error) {
 	var s scanner
-	err = s.scanMessage(encoded, descriptor)
+	err = s.scanMessage(encoded, getSchema(descriptor))
 	return s.byteCount, err
 }
 
@@ -41,21 +41,20 @@ func (s *scanner) addElements(count, elementBytes int) {
 	s.byteCount += count * elementBytes
 }
 
-func (s *scanner) scanMessage(encoded []byte, descriptor protoreflect.MessageDescriptor) error {
+func (s *scanner) scanMessage(encoded []byte, message *schema) error {
 	for len(encoded) > 0 {
 		number, wireType, length := protowire.ConsumeField(encoded)
 		if length < 0 {
-			return fmt.Errorf("%s has a malformed field: %w", descriptor.Name(), protowire.ParseError(length))
+			return fmt.Errorf("%s has a malformed field: %w", message.name, protowire.ParseError(length))
 		}
-		switch field := descriptor.Fields().ByNumber(number); {
-		case field == nil:
-		case wireType == protowire.BytesType && field.Message() != nil:
+		switch field := message.getField(number); {
+		case wireType == protowire.BytesType && field.message != nil:
 			s.addElements(1, MessageBytes)
-			if err := s.scanMessage(getContent(encoded), field.Message()); err != nil {
+			if err := s.scanMessage(getContent(encoded), field.message); err != nil {
 				return err
 			}
-		case !field.IsList():
-		case wireType == protowire.BytesType && field.IsPacked():
+		case !field.isList:
+		case wireType == protowire.BytesType && field.isPacked:
 			s.addElements(countVarints(getContent(encoded)), numberBytes)
 		default:
 			s.addElements(1, sliceBytes)
