@@ -2,8 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -15,44 +15,41 @@ import (
 
 // systemRuntime implements env.Runtime with the operating system.
 type systemRuntime struct {
-	disk      *diskMonitor
-	startTime time.Time
-	// pollers has one element per loop. The first is that of the control loop, which a node creates first.
-	pollers []*poller.Poller
-	loops   []*eventloop.Loop
-	// connectionCount distributes the connections over the data loops.
-	connectionCount atomic.Uint64
+	disk *diskMonitor
+	// control drives the control loop, which a node creates first, and data all other loops.
+	control, data  *poller.Poller
+	hasControlLoop bool
 }
 
-func newRuntime(disk *diskMonitor, dataLoopCount int) (_ *systemRuntime, err error) {
-	r := &systemRuntime{disk: disk, startTime: time.Now(), pollers: make([]*poller.Poller, 1+dataLoopCount)}
-	for index := range r.pollers {
-		if r.pollers[index], err = poller.New(); err != nil {
-			return nil, err
-		}
-	}
-	return r, nil
+func newRuntime(disk *diskMonitor, dataLoopCount int) (*systemRuntime, error) {
+	startTime := time.Now()
+	clock := func() time.Duration { return time.Since(startTime) }
+	control, controlErr := poller.New(clock, 1)
+	data, dataErr := poller.New(clock, dataLoopCount)
+	return &systemRuntime{disk: disk, control: control, data: data}, errors.Join(controlErr, dataErr)
 }
 
 // start runs the loops, once the node is constructed.
-func (r *systemRuntime) start() {
-	for index, loop := range r.loops {
-		go r.pollers[index].Run(context.Background(), loop)
-	}
+func (r *systemRuntime) start(log env.Log) {
+	go r.control.Run(context.Background())
+	go r.data.Run(context.Background())
+	go r.paceRuntimeMonitor(log)
 }
 
 func (r *systemRuntime) NewLoop() *eventloop.Loop {
-	loop := eventloop.New(func() time.Duration { return time.Since(r.startTime) }, r.pollers[len(r.loops)].Wake)
-	r.loops = append(r.loops, loop)
-	return loop
+	if r.hasControlLoop {
+		return r.data.NewLoop()
+	}
+	r.hasControlLoop = true
+	return r.control.NewLoop()
 }
 
-// selectPoller returns the poller that reads conn. Pings never pass through a data loop.
+// selectPoller returns the poller that reads conn. Pings never wait for a data loop.
 func (r *systemRuntime) selectPoller(conn *transport.Conn) *poller.Poller {
 	if conn.IsPeer() && conn.GetClass() == env.ClassControl {
-		return r.pollers[0]
+		return r.control
 	}
-	return r.pollers[1+r.connectionCount.Add(1)%uint64(len(r.pollers)-1)]
+	return r.data
 }
 
 func (r *systemRuntime) Go(job func()) { go job() }
@@ -65,10 +62,10 @@ func (r *systemRuntime) GetDiskState() api.DiskState { return r.disk.getState() 
 
 // paceRuntimeMonitor counts the node as busy from about 100 log writes a second, where occupying a
 // processor begins to save wake-ups.
-func paceRuntimeMonitor(log env.Log) {
+func (r *systemRuntime) paceRuntimeMonitor(log env.Log) {
 	const minBusyBytes = 10 * 4096
 	position := log.GetPosition()
-	poller.PaceRuntimeMonitor(func() bool {
+	r.data.PaceRuntimeMonitor(func() bool {
 		previous := position
 		position = log.GetPosition()
 		return position-previous >= minBusyBytes

@@ -215,8 +215,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 		return err
 	}
 	s.network.Start(peerHandler{s.node, &s.successors})
-	s.runtime.start()
-	go paceRuntimeMonitor(s.log)
+	s.runtime.start(s.log)
 	s.isReady.Store(true)
 	go disk.reclaimSpace(s.node, store)
 	go s.renewOriginPeriodically()

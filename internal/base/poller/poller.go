@@ -6,66 +6,62 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 )
 
-const (
-	// maxEventCount bounds the sockets that are read between two turns. The kernel rotates the others.
-	maxEventCount = 512
-	// A loop stops sharing its thread once it has run for maxSharedDuration, or has a backlog of
-	// maxSharedBacklog callbacks, which take about as long. Waking a thread takes a quarter of that.
-	maxSharedDuration = 200 * time.Microsecond
-	maxSharedBacklog  = 16
-)
+// maxEventCount bounds the sockets that one poll reports. The kernel rotates the others.
+const maxEventCount = 512
 
-// The values of Poller.state.
-const (
-	stateRunning int32 = iota
-	stateWoken
-	stateWaiting
-)
+// task is a turn of a loop, or one read of a socket. Exactly one field is set.
+type task struct {
+	loop   *loopTask
+	reader *Reader
+}
 
-// Poller drives one loop and the readers of its sockets. Wake and NewReader are safe for concurrent use.
+// Poller drives some loops, and the readers of their sockets, on as few threads as their load needs.
+// NewLoop must precede Run. The other methods are safe for concurrent use.
 type Poller struct {
+	clock func() time.Duration
 	queue *eventQueue
 	// file registers the queue with the runtime's network poller.
 	file  *os.File
 	raw   syscall.RawConn
-	state atomic.Int32
+	loops []*loopTask
+	// workers has one element per loop, so a loop that blocks leaves each of the others a worker.
+	workers []*worker
 
 	mutex        sync.Mutex
 	readersByKey map[int32]*Reader
-
-	// The remaining fields belong to Run.
-	readyKeys     []int32
-	timerDeadline time.Duration
-	// resumeTime is when the goroutine last returned from the network poller.
-	resumeTime time.Duration
-	// isSharingThread is set from then until the loop has woken another thread.
-	isSharingThread bool
-	// attemptCount and isYielding are the state of checkQueue, which is bound once to spare an allocation.
-	attemptCount int
-	isYielding   bool
-	checkQueue   func(uintptr) bool
+	// ready[firstReadyIndex:] holds the tasks that wait for a worker, oldest first.
+	ready           []task
+	firstReadyIndex int
+	// isPolling is set while one worker waits for the queue.
+	//
+	// Invariant: a worker joins idleWorkers only while isPolling is set and no task is ready. Some
+	// worker is therefore always polling, or will look at ready after its task.
+	isPolling   bool
+	idleWorkers []*worker
+	// timerDeadline is when the queue's timer fires, and startTime when the latest task began.
+	timerDeadline, startTime time.Duration
+	isStopped                bool
 }
 
-// New returns a Poller whose descriptors stay open for the life of the process.
-func New() (*Poller, error) {
+// New returns a Poller whose descriptors stay open for the life of the process. clock is monotonic.
+func New(clock func() time.Duration, loopCount int) (*Poller, error) {
 	queue, err := newEventQueue()
 	if err != nil {
-		return nil, fmt.Errorf("create the event queue of a loop: %w", err)
+		return nil, fmt.Errorf("create the event queue of the loops: %w", err)
 	}
-	p := &Poller{queue: queue, readersByKey: map[int32]*Reader{}, timerDeadline: eventloop.NoDeadline}
-	p.checkQueue = func(uintptr) bool {
-		if p.attemptCount++; p.isYielding && p.attemptCount == 1 {
-			p.queue.signal()
-			return false
+	p := &Poller{clock: clock, queue: queue, readersByKey: map[int32]*Reader{}, timerDeadline: eventloop.NoDeadline}
+	for range loopCount {
+		w, err := newWorker(p)
+		if err != nil {
+			return nil, err
 		}
-		return p.collectEvents()
+		p.workers = append(p.workers, w)
 	}
 	p.file, p.raw, err = registerDescriptor(queue.descriptor, "event queue")
 	return p, err
@@ -83,65 +79,99 @@ func registerDescriptor(descriptor int, name string) (*os.File, syscall.RawConn,
 	return file, raw, err
 }
 
-// Wake is the wake function of the loop. It makes a system call only if the loop is waiting.
-func (p *Poller) Wake() {
-	if p.state.Swap(stateWoken) == stateWaiting {
+// Run runs turns and readers until ctx ends.
+func (p *Poller) Run(ctx context.Context) {
+	defer context.AfterFunc(ctx, p.stopWorkers)()
+	var group sync.WaitGroup
+	for _, w := range p.workers {
+		group.Go(w.runTasks)
+	}
+	group.Wait()
+}
+
+func (p *Poller) stopWorkers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isStopped = true
+	p.queue.signal()
+	for len(p.idleWorkers) > 0 {
+		p.wakeIdleWorkerLocked()
+	}
+}
+
+// WakeWorkerIfStalled lets another worker poll if none does, and the latest task has taken long.
+// It must be called periodically, since a worker cannot foresee that a task will block.
+func (p *Poller) WakeWorkerIfStalled() {
+	p.mutex.Lock()
+	isStalled := (!p.isPolling || p.hasReadyTaskLocked()) && p.clock()-p.startTime >= maxSharedDuration
+	needsThread := isStalled && p.requestWorkerLocked()
+	p.mutex.Unlock()
+	if needsThread {
+		wakeThread()
+	}
+}
+
+// requestWorkerLocked makes another worker take the ready tasks, and then poll. It reports whether it has woken an idle one.
+func (p *Poller) requestWorkerLocked() (needsThread bool) {
+	switch {
+	case p.isPolling && p.hasReadyTaskLocked():
 		p.queue.signal()
+	case !p.isPolling && len(p.idleWorkers) > 0:
+		p.wakeIdleWorkerLocked()
+		return true
 	}
+	return false
 }
 
-// Run alternates between a turn of loop and the readers that have input, until ctx ends.
-func (p *Poller) Run(ctx context.Context, loop *eventloop.Loop) {
-	defer context.AfterFunc(ctx, p.Wake)()
-	for ctx.Err() == nil {
-		p.waitForEvents(loop, loop.RunTurn())
-		p.runReaders()
-		if p.isSharingThread && (loop.GetBacklog() >= maxSharedBacklog || loop.ReadClock()-p.resumeTime >= maxSharedDuration) {
-			// Gosched wakes a thread if a processor is idle, and that thread then polls the network.
-			p.isSharingThread = false
-			runtime.Gosched()
+// wakeThread wakes a thread if a processor is idle, and that thread then polls the network.
+func wakeThread() { runtime.Gosched() }
+
+// wakeIdleWorkerLocked takes the one that ran last.
+func (p *Poller) wakeIdleWorkerLocked() {
+	last := len(p.idleWorkers) - 1
+	w := p.idleWorkers[last]
+	p.idleWorkers = p.idleWorkers[:last]
+	w.isIdle.Store(false)
+	w.waiter.Signal()
+}
+
+func (p *Poller) hasReadyTaskLocked() bool { return p.firstReadyIndex < len(p.ready) }
+
+func (p *Poller) popTaskLocked() task {
+	first := p.ready[p.firstReadyIndex]
+	if p.firstReadyIndex++; 2*p.firstReadyIndex >= len(p.ready) {
+		length := copy(p.ready, p.ready[p.firstReadyIndex:])
+		clear(p.ready[length:])
+		p.ready, p.firstReadyIndex = p.ready[:length], 0
+	}
+	return first
+}
+
+// queueReadersLocked ignores a reader that is queued or running. The queue is level-triggered,
+// so a later poll reports the input that it leaves.
+func (p *Poller) queueReadersLocked(keys []int32) {
+	for _, key := range keys {
+		if reader := p.readersByKey[key]; reader != nil && reader.isWaiting.CompareAndSwap(true, false) {
+			p.ready = append(p.ready, task{reader: reader})
 		}
-		// The next turn takes all callbacks for which Wake has been called.
-		p.state.Store(stateRunning)
 	}
 }
 
-// waitForEvents fills readyKeys. It returns at deadline or after Wake, if no socket has input before.
-func (p *Poller) waitForEvents(loop *eventloop.Loop, deadline time.Duration) {
-	now := loop.ReadClock()
-	isIdle := deadline > now && p.state.CompareAndSwap(stateRunning, stateWaiting)
-	p.attemptCount, p.isYielding = 0, now-p.resumeTime >= yieldInterval
-	if !isIdle && !p.isYielding {
-		p.collectEvents()
-		return
+// queueDueLoopsLocked also sets the timer for the other loops, unless a task is ready.
+func (p *Poller) queueDueLoopsLocked(now time.Duration) {
+	earliest := eventloop.NoDeadline
+	for _, t := range p.loops {
+		if t.deadline <= now {
+			t.queueLocked()
+		}
+		earliest = min(earliest, t.deadline)
 	}
 	if p.timerDeadline <= now {
 		p.timerDeadline = eventloop.NoDeadline
 	}
-	if isIdle && deadline < p.timerDeadline {
-		p.timerDeadline = deadline
-		p.queue.setTimer(deadline - now)
-	}
-	requireSuccess("wait for events", p.raw.Read(p.checkQueue))
-	p.state.Store(stateRunning)
-	if p.attemptCount > 1 {
-		p.resumeTime, p.isSharingThread = loop.ReadClock(), true
-	}
-}
-
-func (p *Poller) collectEvents() (hasEvents bool) {
-	p.readyKeys, hasEvents = p.queue.appendReadyKeys(p.readyKeys[:0])
-	return hasEvents
-}
-
-func (p *Poller) runReaders() {
-	for _, key := range p.readyKeys {
-		p.mutex.Lock()
-		reader := p.readersByKey[key]
-		p.mutex.Unlock()
-		if reader != nil {
-			reader.resumeOnLoop()
-		}
+	if earliest < p.timerDeadline && !p.hasReadyTaskLocked() {
+		p.timerDeadline = earliest
+		p.queue.setTimer(earliest - now)
 	}
 }
 

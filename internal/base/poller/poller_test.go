@@ -1,8 +1,10 @@
 package poller_test
 
 import (
+	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,13 +17,18 @@ import (
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
-func startLoop(t *testing.T) (*poller.Poller, *eventloop.Loop) {
-	p, err := poller.New()
-	require.NoError(t, err)
+func startLoops(t *testing.T, loopCount int) (*poller.Poller, []*eventloop.Loop) {
 	startTime := time.Now()
-	loop := eventloop.New(func() time.Duration { return time.Since(startTime) }, p.Wake)
-	go p.Run(t.Context(), loop)
-	return p, loop
+	p, err := poller.New(func() time.Duration { return time.Since(startTime) }, loopCount)
+	require.NoError(t, err)
+	loops := make([]*eventloop.Loop, loopCount)
+	for index := range loops {
+		loops[index] = p.NewLoop()
+	}
+	var running sync.WaitGroup
+	running.Go(func() { p.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return p, loops
 }
 
 // connectEcho returns both ends of a connection that p reads. Its reader calls observe for each
@@ -74,23 +81,82 @@ func checkResponse(t *testing.T, client *transport.Conn, id uint64, keyBytes int
 }
 
 func TestRunWakesForCallbacksAndTimers(t *testing.T) {
-	_, loop := startLoop(t)
-	loop.Post(func() { loop.After(time.Hour, func() {}) })
-	var posters sync.WaitGroup
-	for range 4 {
-		posters.Go(func() {
-			for index := range time.Duration(1000) {
-				fired := make(chan struct{})
-				loop.Post(func() { loop.After(index%50*time.Microsecond, func() { close(fired) }) })
-				<-fired
+	for _, loopCount := range []int{1, 3} {
+		_, loops := startLoops(t, loopCount)
+		loops[0].Post(func() { loops[0].After(time.Hour, func() {}) })
+		var posters sync.WaitGroup
+		for posterIndex := range 4 {
+			loop := loops[posterIndex%loopCount]
+			posters.Go(func() {
+				for index := range time.Duration(1000) {
+					fired := make(chan struct{})
+					loop.Post(func() { loop.After(index%50*time.Microsecond, func() { close(fired) }) })
+					<-fired
+				}
+			})
+		}
+		posters.Wait()
+	}
+}
+
+// Callbacks pass from loop to loop, and some take long enough to wake further workers.
+func TestEachLoopRunsOnOneWorkerAtATime(t *testing.T) {
+	const loopCount, chainCount, chainLength = 4, 8, 2000
+	_, loops := startLoops(t, loopCount)
+	var isRunning [loopCount]atomic.Bool
+	var chains sync.WaitGroup
+	var postCallback func(remainingCount int)
+	postCallback = func(remainingCount int) {
+		index := rand.N(loopCount)
+		loops[index].Post(func() {
+			assert.False(t, isRunning[index].Swap(true), "loop %d runs twice", index)
+			defer isRunning[index].Store(false)
+			if remainingCount%100 == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			if remainingCount == 0 {
+				chains.Done()
+			} else {
+				postCallback(remainingCount - 1)
 			}
 		})
 	}
-	posters.Wait()
+	chains.Add(chainCount)
+	for range chainCount {
+		postCallback(chainLength)
+	}
+	chains.Wait()
+}
+
+func TestBlockedLoopsDoNotStopOtherLoopsOrReaders(t *testing.T) {
+	p, loops := startLoops(t, 3)
+	client, _, _ := connectEcho(t, p, func(*transport.Conn) {})
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			p.WakeWorkerIfStalled()
+		}
+	}()
+	for id := range uint64(20) {
+		resumed, fired := make(chan struct{}), make(chan struct{})
+		var blocked sync.WaitGroup
+		blocked.Add(2)
+		for _, loop := range loops[1:] {
+			loop.Post(func() {
+				blocked.Done()
+				<-resumed
+			})
+		}
+		blocked.Wait()
+		loops[0].Post(func() { loops[0].After(time.Millisecond, func() { close(fired) }) })
+		sendRequest(client, id, 1)
+		checkResponse(t, client, id, 1)
+		<-fired
+		close(resumed)
+	}
 }
 
 func TestReadersKeepOrderAcrossFrameSizesAndLeaveLoop(t *testing.T) {
-	p, _ := startLoop(t)
+	p, _ := startLoops(t, 3)
 	sizes := []int{1, 2030, 2048, 100, 70_000, 1, 300_000, 5, 3 << 20, 1}
 	var clients sync.WaitGroup
 	for index := range 8 {
@@ -117,7 +183,7 @@ func TestReadersKeepOrderAcrossFrameSizesAndLeaveLoop(t *testing.T) {
 
 func TestBlockedReaderAndSlowClientDoNotStopLoop(t *testing.T) {
 	const requestCount, keyBytes = 200, 100_000
-	p, _ := startLoop(t)
+	p, _ := startLoops(t, 1)
 	blocked, resumed := make(chan struct{}), make(chan struct{})
 	waiting, _, _ := connectEcho(t, p, func(conn *transport.Conn) {
 		conn.LeaveLoop()
@@ -145,7 +211,7 @@ func TestBlockedReaderAndSlowClientDoNotStopLoop(t *testing.T) {
 
 // Each connection reuses the descriptor of an earlier one, whose reader may still be ending.
 func TestReaderEndsWhenEitherSideCloses(t *testing.T) {
-	p, _ := startLoop(t)
+	p, _ := startLoops(t, 3)
 	var results []chan error
 	for index := range 200 {
 		client, server, ended := connectEcho(t, p, func(*transport.Conn) {})

@@ -12,10 +12,12 @@ import (
 // yieldInterval disables yielding, since a kqueue with pending events may not report a further one.
 const yieldInterval = time.Duration(math.MaxInt64)
 
+// eventBuffer receives the result of one poll.
+type eventBuffer [maxEventCount]unix.Kevent_t
+
 // eventQueue is a kqueue.
 type eventQueue struct {
 	descriptor int
-	events     [maxEventCount]unix.Kevent_t
 }
 
 func newEventQueue() (*eventQueue, error) {
@@ -60,15 +62,15 @@ func (q *eventQueue) setTimer(delay time.Duration) {
 }
 
 // appendReadyKeys appends the descriptors of the sockets that have input, without waiting.
-func (q *eventQueue) appendReadyKeys(keys []int32) (_ []int32, hasEvents bool) {
-	eventCount, err := q.callKevent(nil, q.events[:])
+func (q *eventQueue) appendReadyKeys(keys []int32, events *eventBuffer) []int32 {
+	eventCount, err := q.callKevent(nil, events[:])
 	requireSuccess("read events", err)
-	for _, event := range q.events[:eventCount] {
+	for _, event := range events[:eventCount] {
 		if event.Filter == unix.EVFILT_READ {
 			keys = append(keys, int32(event.Ident))
 		}
 	}
-	return keys, eventCount > 0
+	return keys
 }
 
 func (q *eventQueue) closeSources() error { return nil }

@@ -12,15 +12,17 @@ import (
 const (
 	// internalKey marks the events of the signal and the timer.
 	internalKey = -1
-	// yieldInterval is how long a loop runs turns before it lets the runtime poll for other goroutines.
+	// yieldInterval is how long a worker runs turns before it lets the runtime poll for other goroutines.
 	yieldInterval = time.Millisecond
 )
+
+// eventBuffer receives the result of one poll.
+type eventBuffer [maxEventCount]unix.EpollEvent
 
 // eventQueue is an epoll instance. Its system calls never block, so they bypass the
 // scheduler's accounting, which would wake the runtime's monitor thread.
 type eventQueue struct {
 	descriptor, signalDescriptor, timerDescriptor int
-	events                                        [maxEventCount]unix.EpollEvent
 }
 
 func newEventQueue() (*eventQueue, error) {
@@ -62,17 +64,17 @@ func (q *eventQueue) setTimer(delay time.Duration) {
 }
 
 // appendReadyKeys appends the descriptors of the sockets that have input, without waiting.
-func (q *eventQueue) appendReadyKeys(keys []int32) (_ []int32, hasEvents bool) {
-	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(q.descriptor), uintptr(unsafe.Pointer(&q.events)), maxEventCount, 0, 0, 0)
+func (q *eventQueue) appendReadyKeys(keys []int32, events *eventBuffer) []int32 {
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(q.descriptor), uintptr(unsafe.Pointer(events)), maxEventCount, 0, 0, 0)
 	if errno != 0 {
 		requireSuccess("read events", errno)
 	}
-	for _, event := range q.events[:eventCount] {
+	for _, event := range events[:eventCount] {
 		if event.Fd != internalKey {
 			keys = append(keys, event.Fd)
 		}
 	}
-	return keys, eventCount > 0
+	return keys
 }
 
 func (q *eventQueue) closeSources() error {

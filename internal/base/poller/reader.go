@@ -71,10 +71,8 @@ func (r *Reader) Interrupt() {
 	}
 }
 
+// resumeOnLoop requires that the poller has cleared isWaiting.
 func (r *Reader) resumeOnLoop() {
-	if !r.isWaiting.CompareAndSwap(true, false) {
-		return
-	}
 	r.isOnLoop = true
 	switch reason, isRunning := r.resume(); {
 	case !isRunning:
