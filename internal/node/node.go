@@ -140,7 +140,11 @@ func (n *Node) HandleRequest(request *api.Request, client env.Sender) {
 
 // HandlePeerMessage implements env.Handler.
 func (n *Node) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
-	if n.isExcluded() || n.isFenced.Load() && (message.GetRaft() != nil || message.GetSnapshotOffer() != nil) {
+	if n.isExcluded() || n.isFenced.Load() && (message.GetRaft() != nil || message.GetRaftFrame() != nil || message.GetSnapshotOffer() != nil) {
+		return
+	}
+	if frame := message.GetRaftFrame(); frame != nil {
+		n.replicas.HandleRaftFrame(fromNodeID, frame)
 		return
 	}
 	if message.PartitionId != 0 {

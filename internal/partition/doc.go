@@ -25,7 +25,8 @@
 // Requests and messages only change memory and mark their replica as dirty. At the end of the
 // turn, each dirty replica submits its proposals and carries out the output of its consensus
 // group (ready.go): it appends entries, applies the committed ones and queues messages. The worker
-// then writes all records with one append, and flushes each connection once. Votes and
+// then writes all records with one append, and flushes each connection once. The appends,
+// heartbeats and answers to a node travel in one frame (outbox.go, raft_frames.go). Votes and
 // acknowledgements wait for the sync. An idle replica is not ticked, and sends nothing.
 //
 // A request that finds no serving leader is parked for up to a second, and then redirected (call.go).

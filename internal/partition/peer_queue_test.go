@@ -13,9 +13,9 @@ import (
 
 func TestPeerQueueIsBoundedAndKeepsLocalMessages(t *testing.T) {
 	const nodeID, peerID = 1, 2
-	w := &worker{replicasByID: map[uint64]*replica{1: {}}}
+	w := &worker{nodeID: nodeID, metrics: &metrics.Counters{}, replicasByID: map[uint64]*replica{1: {}}}
 	w.loop = eventloop.New(func() time.Duration { return 0 }, func() {})
-	s := &ReplicaStore{Config: Config{NodeID: nodeID, Metrics: &metrics.Counters{}}, workers: []*worker{w}}
+	s := &ReplicaStore{Config: Config{NodeID: nodeID, Metrics: w.metrics}, workers: []*worker{w}}
 	message := &peerpb.PeerMessage{PartitionId: 1}
 	for range 2 * maxPeerMessageCount {
 		s.HandlePeerMessage(peerID, message)

@@ -34,8 +34,14 @@ func (r *replica) step(message consensus.Message) {
 }
 
 func (r *replica) handleRaftMessage(fromNodeID uint64, envelope *peerpb.RaftMessage) {
-	message, err := consensus.DecodeMessage(envelope.Message, envelope.Entries)
-	if r.isPaused() || err != nil || !r.checkRaftHistory(fromNodeID, message, envelope.History) {
+	if message, err := consensus.DecodeMessage(envelope.Message, envelope.Entries); err == nil {
+		r.handleDecodedMessage(fromNodeID, message, envelope)
+	}
+}
+
+// handleDecodedMessage retains nothing of envelope that a frame can hold.
+func (r *replica) handleDecodedMessage(fromNodeID uint64, message consensus.Message, envelope *peerpb.RaftMessage) {
+	if r.isPaused() || !r.checkRaftHistory(fromNodeID, message, envelope.History) {
 		return
 	}
 	if !r.checkRecoveryCounts(fromNodeID, message, envelope) {
@@ -185,7 +191,8 @@ func (r *replica) sendRaftMessage(message consensus.Message) {
 	if r.leader != nil && r.rejoin.NeedsHistoryPoint() && !r.descriptor.HasVoter(message.GetTo()) {
 		return
 	}
-	envelope := &peerpb.RaftMessage{ProgressIndex: r.updateReportedIndex(), Marked: r.rejoin.HasLostData()}
+	envelope := &r.worker.envelope
+	*envelope = peerpb.RaftMessage{ProgressIndex: r.updateReportedIndex(), Marked: r.rejoin.HasLostData()}
 	if r.needsHistory(message) {
 		envelope.History = r.rejoin.DescribeHistory()
 	}
@@ -200,8 +207,13 @@ func (r *replica) sendRaftMessage(message consensus.Message) {
 		envelope.Liveness = membership.DescribeLiveness(r.descriptor, r.worker.view)
 	}
 	r.addRecoveryCounts(message, envelope)
-	envelope.Message, envelope.Entries = message.Encode()
-	r.send(message.GetTo(), message.GetConnectionClass(), &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
+	if consensus.FitsInFrame(&message, envelope) && message.GetTo() != r.worker.nodeID && r.worker.canSendFrames() {
+		r.worker.outbox.addToFrame(r.id, &message, envelope)
+	} else {
+		envelope.Message, envelope.Entries = message.Encode()
+		r.send(message.GetTo(), message.GetConnectionClass(), &peerpb.PeerMessage{Body: &peerpb.PeerMessage_Raft{Raft: envelope}})
+		envelope.Entries = nil
+	}
 }
 
 // decodeEntry returns entry for the storage, and its configuration change, if any.

@@ -120,7 +120,11 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 }
 
 func (s *ReplicaStore) getWorker(partitionID uint64) *worker {
-	return s.workers[partitionID%uint64(len(s.workers))]
+	return s.workers[s.getWorkerIndex(partitionID)]
+}
+
+func (s *ReplicaStore) getWorkerIndex(partitionID uint64) uint64 {
+	return partitionID % uint64(len(s.workers))
 }
 
 // HandleRequest queues a client's request to a partition.
@@ -147,11 +151,9 @@ func (s *ReplicaStore) HandleRequest(request *api.Request, client env.Sender) {
 // node is dropped, as the network may do. Not reading it would only move the queue to its sender.
 func (s *ReplicaStore) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
 	w := s.getWorker(message.PartitionId)
-	if fromNodeID != s.NodeID && w.peerMessageCount.Load() >= maxPeerMessageCount {
-		s.Metrics.Increment(metrics.PeerMessagesDropped)
+	if !w.admitPeerMessages(fromNodeID, 1) {
 		return
 	}
-	w.peerMessageCount.Add(1)
 	w.loop.Schedule(classifyPeerMessage(message), func() {
 		w.peerMessageCount.Add(-1)
 		switch body := message.Body.(type) {

@@ -71,7 +71,7 @@ type worker struct {
 
 	logs           *raftlog.Store
 	progress       progressMonitor
-	outbox         outbox
+	outbox         *outbox
 	sendWindows    *replication.Windows
 	bulk           bulkScheduler
 	batcher        *proposal.Batcher
@@ -89,6 +89,10 @@ type worker struct {
 	elections consensus.Scheduler
 	// peerMessageCount is the number of queued peer messages.
 	peerMessageCount atomic.Int64
+	// envelope is that of the Raft message that is being sent.
+	envelope        peerpb.RaftMessage
+	recordDecoder   consensus.RecordDecoder
+	areFramesActive bool
 
 	lastCallID uint64
 	// relays holds the calls passed on to a leader, by their new ID.
@@ -106,7 +110,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 			InputLag: replicaStore.InputLag,
 		},
 		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),
-		replicasByID: make(map[uint64]*replica), outbox: outbox{isQueued: make(map[env.Sender]bool)},
+		replicasByID: make(map[uint64]*replica), outbox: newOutbox(replicaStore.Network),
 		lastCallID: replicaStore.Runtime.GetRandom() >> 1, relays: make(map[uint64]*call),
 		sendWindows: replication.NewWindows(replicaStore.Settings.BulkBytes/2, replicaStore.Settings.PeerWindowBytes/replicaStore.LoopCount),
 	}
@@ -146,8 +150,19 @@ func (w *worker) sendToPeer(nodeID uint64, class env.Class, message *peerpb.Peer
 	if nodeID == w.nodeID {
 		w.replicaStore.HandlePeerMessage(nodeID, proto.CloneOf(message))
 	} else {
-		w.outbox.sendMessage(w.replicaStore.Network.GetSender(nodeID, class), message)
+		w.outbox.sendToPeer(nodeID, class, message)
 	}
+}
+
+// admitPeerMessages counts messages as queued, unless they come from another node and exceed
+// maxPeerMessageCount. It is safe for concurrent use.
+func (w *worker) admitPeerMessages(fromNodeID uint64, messageCount int64) (isAdmitted bool) {
+	if fromNodeID != w.nodeID && w.peerMessageCount.Load() >= maxPeerMessageCount {
+		w.metrics.Add(metrics.PeerMessagesDropped, messageCount)
+		return false
+	}
+	w.peerMessageCount.Add(messageCount)
+	return true
 }
 
 func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage) {

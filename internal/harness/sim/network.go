@@ -103,7 +103,11 @@ func (n *Network) RemoveFilter(removed *Filter) {
 
 // newPacket returns a packet that the filters have classified.
 func (n *Network) newPacket(route Link, message proto.Message, deliver func()) *Packet {
-	p := &Packet{Link: route, Message: message, Deliver: deliver}
+	return n.classifyPacket(&Packet{Link: route, Deliver: deliver}, message)
+}
+
+func (n *Network) classifyPacket(p *Packet, message proto.Message) *Packet {
+	p.Message = message
 	for _, f := range n.filters {
 		if f.matches(p) {
 			p.blocker = f
@@ -116,21 +120,23 @@ func (n *Network) newPacket(route Link, message proto.Message, deliver func()) *
 
 // encodePacket encodes message. Each delivery passes a new copy to receive.
 func (n *Network) encodePacket(route Link, message proto.Message, receive func(proto.Message)) *Packet {
+	return n.classifyPacket(n.encodeUnfilteredPacket(route, message, receive), message)
+}
+
+func (n *Network) encodeUnfilteredPacket(route Link, message proto.Message, receive func(proto.Message)) *Packet {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
 		n.ReportFailure("encode %T: %w", message, err)
 	}
 	n.updateTraceHash(data)
 	messageType := message.ProtoReflect().Type()
-	p := n.newPacket(route, message, func() {
+	return &Packet{Link: route, byteCount: len(data), Deliver: func() {
 		decoded := messageType.New().Interface()
 		if err := api.Unmarshal(data, decoded); err != nil {
 			n.ReportFailure("decode %T: %w", decoded, err)
 		}
 		receive(decoded)
-	})
-	p.byteCount = len(data)
-	return p
+	}}
 }
 
 func (n *Network) transmitPacket(p *Packet) {

@@ -139,6 +139,10 @@ func (s *sender) Send(message proto.Message) {
 	if peerMessage, _ := message.(*peerpb.PeerMessage); s.process.hasClones && peerMessage.GetOwnRecoveryReply() != nil {
 		s.process.admission.table.ExportProcesses(peerMessage.GetOwnRecoveryReply())
 	}
+	if peerMessage, _ := message.(*peerpb.PeerMessage); peerMessage.GetRaftFrame() != nil {
+		s.sendFrame(peerMessage)
+		return
+	}
 	encoded := s.process.Network.encodePacket(s.link, message, s.receive)
 	s.buffer = append(s.buffer, encoded)
 	s.process.chargeCPU(messageCost, encoded.byteCount)

@@ -30,7 +30,9 @@ func (s *Scheduler) traceMessage(verb string, route Link, message proto.Message)
 	if s.trace == nil {
 		return
 	}
-	if peerMessage, _ := message.(*peerpb.PeerMessage); peerMessage.GetPing() == nil {
+	if peerMessage, _ := message.(*peerpb.PeerMessage); peerMessage.GetRaftFrame() != nil {
+		visitFrameMessages(route, peerMessage.GetRaftFrame(), func(single *peerpb.PeerMessage) { s.traceMessage(verb, route, single) })
+	} else if peerMessage.GetPing() == nil {
 		s.writeTrace("%s %s->%s %s", verb, formatEndpoint(route.From), formatEndpoint(route.To), FormatMessage(message.ProtoReflect()))
 	}
 }

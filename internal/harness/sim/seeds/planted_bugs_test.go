@@ -57,6 +57,18 @@ var plantedScenarios = []struct {
 }
 
 var plantedBugs = []plantedBug{
+	{"a frame that each loop handles whole", "partition/raft_frames.go", []replacement{{
+		"if w.replicaStore.getWorker(partitionID) != w {",
+		"if false {",
+	}}},
+	{"a frame whose entries share a buffer", "partition/consensus/frame.go", []replacement{{
+		"raftlog.CloneData(d.entries)",
+		"for index := range d.entries { d.entries[index].Data = d.entries[0].Data }",
+	}}},
+	{"a frame before the activation of its format", "partition/raft_frames.go", []replacement{{
+		"w.directory.IsActive(format.RaftFrames)",
+		"format.RaftFrames > 0",
+	}}},
 	{"an append behind an entry of another term", "partition/consensus/follower.go", []replacement{{
 		"if !g.hasEntry(message.index, message.logTerm) {",
 		"if message.index > g.getLastIndex() {",
