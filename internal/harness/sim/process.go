@@ -38,6 +38,7 @@ type Process struct {
 	suspendJob func(time.Duration) bool
 	// Deferred holds the callbacks that became due during a pause.
 	Deferred []func()
+	drivers  []*loopDriver
 
 	peerSenders   map[Link]*sender
 	clientSenders map[*ClientNetwork]*sender
@@ -75,6 +76,17 @@ func (p *Process) ResumeExecution() {
 	}
 }
 
+// DiscardDeferredInput drops the messages and alarms of a pause. It keeps a turn that the pause has
+// delayed, since its loop would never schedule another.
+func (p *Process) DiscardDeferredInput() {
+	p.Deferred = nil
+	for _, driver := range p.drivers {
+		if driver.isTurnScheduled {
+			p.Deferred = append(p.Deferred, driver.runTurn)
+		}
+	}
+}
+
 func (p *Process) getMonotonicTime() time.Duration { return p.Now - p.startTime }
 
 func (p *Process) NewLoop() *eventloop.Loop {
@@ -82,6 +94,7 @@ func (p *Process) NewLoop() *eventloop.Loop {
 	driver.loop = eventloop.New(p.getMonotonicTime, driver.scheduleTurn)
 	driver.loop.SetCallbackObserver(func() { p.chargeCPU(callbackCost, 0) })
 	driver.scheduleTurn()
+	p.drivers = append(p.drivers, driver)
 	return driver.loop
 }
 

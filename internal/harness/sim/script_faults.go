@@ -55,7 +55,7 @@ func RunSlowdownScripts(t *testing.T, config ClusterConfig, body func(s *Script,
 func (s *Script) ResumeDeposedLeader() *Filter {
 	peerMessages := s.Network.AddFilter(true, func(p *Packet) bool { return p.To == 1 && p.From < FirstHostID })
 	deposed := s.GetMachine(1).Process
-	deposed.Deferred = nil
+	deposed.DiscardDeferredInput()
 	deposed.ResumeExecution()
 	return peerMessages
 }

@@ -28,7 +28,7 @@ func TestTokenIsValidAlthoughDeposedLeaderReportsOldRange(t *testing.T) {
 			_, isFromPeer := p.Message.(*peerpb.PeerMessage)
 			return isFromPeer && p.To == 1
 		})
-		deposed.Deferred = nil
+		deposed.DiscardDeferredInput()
 		deposed.ResumeExecution()
 		s.RequireSuccess("commit", stale.CommitDetached(s.NewContext(), token))
 		s.Network.RemoveFilter(news)
