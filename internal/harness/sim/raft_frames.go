@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -21,6 +22,9 @@ func visitFrameMessages(route Link, frame []byte, visit func(*peerpb.PeerMessage
 // a filter blocks any of them.
 func (s *sender) sendFrame(frame *peerpb.PeerMessage) {
 	network := s.process.Network
+	if version := s.process.Node.GetFormatVersion(); !format.IsActive(format.RaftFrames, version) {
+		network.ReportFailure("node %d sends a frame of Raft messages at format version %d", s.link.From, version)
+	}
 	var packets []*Packet
 	visitFrameMessages(s.link, frame.GetRaftFrame(), func(message *peerpb.PeerMessage) {
 		packets = append(packets, network.encodePacket(s.link, message, s.receive))
