@@ -40,7 +40,7 @@ const (
 
 	// MaxTimeout bounds the lifetime of a transaction or snapshot.
 	MaxTimeout = 24 * time.Hour
-	// IdleTimeout is how long the locks of a vanished client remain.
+	// IdleTimeout is how long the locks of a vanished client remain if they block no request.
 	IdleTimeout = 10 * time.Second
 
 	// MetadataPartitionID is the partition that stores membership and allocates

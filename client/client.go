@@ -59,7 +59,7 @@ type Client struct {
 	// cluster serves the background tasks, which stopBackground ends.
 	cluster            txnclient.Cluster
 	stopBackground     context.CancelFunc
-	renewer            *txnclient.Renewer
+	session            *txnclient.Session
 	releaser, unpinner *txnclient.Releaser
 
 	unanswered txnclient.UnansweredStatements
@@ -82,7 +82,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.counters.aborts = map[string]uint64{}
 	c.cluster = txnclient.Cluster{Platform: c.platform, Router: routes}
 	c.cluster.Background, c.stopBackground = context.WithCancel(context.Background())
-	c.renewer, c.releaser, c.unpinner = txnclient.NewRenewer(c.cluster), txnclient.NewReleaser(c.cluster), txnclient.NewReleaser(c.cluster)
+	c.session, c.releaser, c.unpinner = txnclient.NewSession(c.cluster), txnclient.NewReleaser(c.cluster), txnclient.NewReleaser(c.cluster)
 	return c, nil
 }
 
@@ -105,7 +105,7 @@ func validateTimeout(timeout time.Duration) error {
 
 // Close transmits buffered requests and closes the connections. Calls in progress
 // fail with ErrClosed, which for a commit may be the cause of an *OutcomeUnknownError.
-// Transactions that are still open keep their locks for up to 10 seconds, or until their
+// Transactions that are still open block others for up to 2 seconds, or until their
 // timeout if they use WithoutIdleExpiry. Close first waits up to a second for the
 // acknowledgement of recent rollbacks and closed snapshots.
 func (c *Client) Close() error {

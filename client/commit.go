@@ -12,11 +12,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
-// commitRenewalDelay suspends a transaction's renewals after Commit, whose requests
-// renew its contexts. A queued commit would otherwise add to the load that delays it.
-// The child of a split, which receives no request at first, survives one lost renewal.
-const commitRenewalDelay = txnclient.RenewalInterval
-
 // commitState is the progress of a transaction's commit.
 type commitState struct {
 	isCommitting bool
@@ -62,7 +57,6 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 		}
 	}
 	t.isCommitting = true
-	t.postponeRenewals()
 	isOneShot := t.sequence == 0
 	reason := t.exchangeWithParticipants(ctx)
 	participants := t.participants
@@ -80,15 +74,6 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 		return t.commitAsNewAttempt(ctx, participants)
 	}
 	return err
-}
-
-func (t *Txn) postponeRenewals() {
-	startTime := t.client.platform.GetMonotonicTime() + commitRenewalDelay
-	for _, p := range t.participants {
-		if p.registration != nil {
-			p.registration.PostponeRenewals(startTime)
-		}
-	}
 }
 
 // GetCommitTimestamp returns the timestamp that orders the transaction's writes.
@@ -323,7 +308,7 @@ func (t *Txn) endWithUnknownOutcome(cause error) error {
 func (t *Txn) end(err error) error {
 	for _, p := range t.participants {
 		if p.registration != nil {
-			t.client.renewer.RemoveRegistration(p.registration)
+			p.registration.EndRenewals()
 		}
 	}
 	t.participants, t.err = nil, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // beginPayment returns a transaction that has read "a" and "x", and buffered a write of each.
@@ -248,26 +249,24 @@ func TestRunKeepsPriorityAndChangesID(t *testing.T) {
 	})
 }
 
-func TestPendingCommitIsRenewedAfterDelay(t *testing.T) {
+func TestPendingCommitIsRenewedWithoutIdleExpiry(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		txn := s.client.Begin()
+		txn := s.client.Begin(WithoutIdleExpiry())
 		s.expect("p1 statement #1 lock(a)", newValues(11, "5"))
 		s.lockKeys(txn, "a", "5")
-		startTime, renewalDelay := time.Now(), time.Duration(0)
+		startTime := time.Now()
 		s.SetFallback(func(_ string, request *api.Request) *api.Response {
 			switch {
 			case request.GetLocate() != nil:
 				return &api.Response{}
-			case request.GetKeepAlive() != nil && renewalDelay == 0:
-				renewalDelay = time.Since(startTime)
-			case request.GetCommit() != nil && renewalDelay != 0:
+			case request.GetCommit().GetHeader().GetSessionId() != 0 && time.Since(startTime) > txnclient.RenewalInterval:
 				return newCommitted(9)
 			}
 			return nil
 		})
 		s.requireSuccess(txn.Commit(s.ctx))
-		if renewalDelay != commitRenewalDelay {
-			s.Errorf("the first renewal came after %v, expected %v", renewalDelay, commitRenewalDelay)
+		if len(s.TakeRenewals()) == 0 {
+			s.Error("the commit has had no renewal")
 		}
 	})
 }

@@ -174,6 +174,13 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		t.sequence++
 	}
 	now := t.client.platform.GetMonotonicTime()
+	var sessionID uint64
+	// Without idle expiry, the lease only tells the participants of a commit to wait for its other requests.
+	if session := t.client.session; t.expiresWhenIdle || t.isCommitting {
+		if sessionID = session.GetID(); t.sessionNumber == 0 {
+			t.sessionNumber = session.AllocateNumber()
+		}
+	}
 	return &api.TransactionHeader{
 		Id:              t.id[:],
 		Priority:        t.priority,
@@ -181,6 +188,8 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		Sequence:        t.sequence,
 		TimeoutMs:       api.ConvertToMilliseconds(t.deadline - now),
 		ExpiresWhenIdle: t.expiresWhenIdle,
+		SessionId:       sessionID,
+		SessionNumber:   t.sessionNumber,
 		Started:         t.isStarted,
 		Rebuild:         p.epoch == 0 && p.rebuildCount > 0,
 		RerunTimeoutMs:  t.getRerunTimeoutMs(now),
@@ -201,8 +210,8 @@ func (t *Txn) startCall(batch *router.Batch, p *participant) {
 	}
 	p.call.Request.Permit, p.permit = cmp.Or(p.permit, api.Permit_PERMIT_EXEMPT), api.Permit_PERMIT_UNSPECIFIED
 	batch.Start(&p.call)
-	if p.isFirstCall && t.expiresWhenIdle {
-		p.registration = t.client.renewer.RegisterTransaction(t.id, p.span, t.deadline)
+	if p.registration == nil && t.sessionNumber != 0 {
+		p.registration = t.client.session.RegisterTransaction(t.sessionNumber, p.span, t.deadline)
 	}
 }
 

@@ -19,8 +19,9 @@ var (
 	// wait or a commit. A split that takes it beyond 1,024 partitions causes it too.
 	ErrConflict = errors.New("lock conflict with an older transaction")
 	// ErrTimeout means that the transaction's timeout passed, or that the cluster
-	// did not hear from the client for 10 seconds. If the cause also matches
-	// ErrOutcomeExpired, a partition treated the transaction's ID as expired.
+	// did not hear from the client for 10 seconds, or for 1.5 while the transaction
+	// blocked another. If the cause also matches ErrOutcomeExpired,
+	// a partition treated the transaction's ID as expired.
 	ErrTimeout = errors.New("transaction timeout passed")
 	// ErrRolledBack means that a partition had been told to roll back.
 	ErrRolledBack = errors.New("rolled back")

@@ -23,7 +23,7 @@ func WithoutRebuild() TxnOption {
 
 // WithoutIdleExpiry lets the transaction keep its locks until its timeout, even if
 // the client vanishes. By default they are released 10 seconds after the cluster
-// last heard from the client.
+// last heard from the client, or after 1.5 seconds if they block another request.
 func WithoutIdleExpiry() TxnOption {
 	return func(settings *txnSettings) { settings.expiresWhenIdle = false }
 }

@@ -80,8 +80,8 @@ func TestTransactionWithoutPermitSendsNothing(t *testing.T) {
 				defer cancel()
 				s.ctx = ctx
 				checkErrorType[*OverloadedError](s, testCase.execute(s))
-				if ctx.Err() != nil || !s.client.renewer.IsIdle() {
-					s.Errorf("the context has error %v and renewals run: %t, expected neither", ctx.Err(), !s.client.renewer.IsIdle())
+				if ctx.Err() != nil || !s.client.session.IsIdle() {
+					s.Errorf("the context has error %v and renewals run: %t, expected neither", ctx.Err(), !s.client.session.IsIdle())
 				}
 			})
 		})

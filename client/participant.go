@@ -33,7 +33,7 @@ type participant struct {
 	// needsAbortRecord is set if a statement that would open a context may still be in transit.
 	needsAbortRecord bool
 	// registration keeps the context alive. A participant that was split from
-	// another has none, because that of its parent covers it.
+	// another has none before its first request, because that of its parent covers it.
 	registration *txnclient.Registration
 	// permit is set from its acquisition until the first request is sent.
 	permit api.Permit

@@ -43,6 +43,8 @@ type Txn struct {
 	startTime, priority int64
 	deadline            time.Duration
 	expiresWhenIdle     bool
+	// sessionNumber is 0 until a request names the client's session.
+	sessionNumber uint64
 	// detachedTimeout is the timeout of a detached transaction, and otherwise 0.
 	detachedTimeout time.Duration
 	// resultBytes is what the call of a detached transaction has read.

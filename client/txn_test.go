@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"maps"
-	"strings"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/platform/platformtest"
 	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
@@ -113,29 +111,20 @@ func TestRunRollsBackOnApplicationError(t *testing.T) {
 	})
 }
 
-func TestKeepAliveFollowsSplitDespiteSilentPartition(t *testing.T) {
+func TestRenewalsNameOpenTransactionsWithIdleExpiry(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		transactions := []*Txn{s.beginPayment(), s.beginPayment(), s.beginPayment(WithoutIdleExpiry())}
-		parent, renewalCounts := s.splitFirstPartition().Error.Route, map[string]int{}
-		s.SetFallback(func(text string, _ *api.Request) *api.Response {
-			if strings.Contains(text, "keep_alive") {
-				renewalCounts[text]++
-			}
-			return map[string]*api.Response{
-				"n1 p1 locate": {Route: parent},
-				"n1 p3 locate": {Route: platformtest.NewRoute(3, 2, "f", "m")},
-			}[text]
-		})
-		time.Sleep(3*txnclient.RenewalInterval + time.Second)
+		transactions := []*Txn{s.beginPayment(), s.beginPayment(WithoutIdleExpiry()), s.beginPayment()}
+		s.SetFallback(func(string, *api.Request) *api.Response { return &api.Response{} })
+		time.Sleep(txnclient.RenewalInterval + time.Millisecond)
+		if renewals := s.TakeRenewals(); len(renewals) != 3 || !slices.Equal(renewals[0].RangeBounds, []uint64{1, 2}) {
+			s.Errorf("renewals are %v, expected one of the numbers 1 and 2 for each replica", renewals)
+		}
 		for _, txn := range transactions {
 			txn.Rollback()
 		}
 		time.Sleep(2 * txnclient.RenewalInterval)
 		synctest.Wait()
-		if expected := map[string]int{"n1 p1 keep_alive x2": 3, "n1 p2 keep_alive x2": 3, "n1 p3 keep_alive x2": 3}; !maps.Equal(renewalCounts, expected) {
-			s.Errorf("renewals are %v, expected %v", renewalCounts, expected)
-		}
-		if !s.client.renewer.IsIdle() {
+		if !s.client.session.IsIdle() {
 			s.Error("renewal task of an idle client is running")
 		}
 	})

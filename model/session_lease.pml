@@ -1,5 +1,5 @@
 /*
- * Specifies a design that the product does not implement yet: see journal/session-lease-model.md.
+ * Specifies package internal/txn/lease. journal/session-lease-model.md lists the differences.
  *
  * One client session with one transaction on two partitions, of which 0 is the coordinator. The leader of
  * partition MOVING alternates between two nodes by any number of handoffs and failovers.

@@ -25,6 +25,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 )
 
@@ -61,6 +62,7 @@ type Node struct {
 	metrics   *metrics.Counters
 	directory *directory.Directory
 	replicas  *partition.ReplicaStore
+	leases    lease.Table
 	config    Config
 	record    atomic.Pointer[api.ClusterRecord]
 	// exclusion is the reason for which the node no longer takes part in the cluster.
@@ -112,7 +114,7 @@ func New(config Config, environment nodeenv.Environment) (*Node, error) {
 	environment.Network = gatedNetwork{n.Network, n}
 	n.replicas, err = partition.NewReplicaStore(partition.Config{
 		Environment: environment, NodeID: n.id, LoopCount: config.LoopCount, Settings: config.Settings,
-		Directory: n.directory, Metrics: n.metrics, JoinAddresses: config.JoinAddresses,
+		Directory: n.directory, Metrics: n.metrics, Leases: &n.leases, JoinAddresses: config.JoinAddresses,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", n.id, err)
@@ -212,6 +214,7 @@ func (n *Node) tick() {
 		return
 	}
 	n.loop.After(liveness.PingInterval, n.tick)
+	n.leases.Tick(n.loop.Now())
 	n.updateMonitoredPeers()
 	n.detector.Self.DiskState, n.detector.Self.IsDraining = n.Runtime.GetDiskState(), n.isDrained || n.isStopping
 	n.detector.SampleCPU(n.Runtime.GetCPUUsage, n.loop.Now())

@@ -38,6 +38,8 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 			return
 		}
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes), ExpiryBound: n.getExpiryBound()})
+	case *api.Request_RenewLease:
+		respond(n.renewLease(body.RenewLease, client))
 	case *api.Request_GetNodeStatus:
 		respond := n.addLoads(body.GetNodeStatus, selectStatusPage(body.GetNodeStatus.GetMinPartitionId(), respond))
 		if body.GetNodeStatus.GetLoadOnly() {

@@ -74,7 +74,8 @@ func (s *ReplicaStore) SampleProgress() (progress liveness.Progress) {
 		progress.QueueDelay = max(progress.QueueDelay, w.loop.GetClassDelay(eventloop.ClassUrgent), w.loop.GetClassDelay(eventloop.ClassStarted))
 		progress.StallDuration = max(progress.StallDuration, time.Duration(stallCount)*liveness.PingInterval)
 	}
-	if progress.LogLatency == 0 {
+	// The age of a record that was submitted since the last sample would make a slow log seem fast.
+	if progress.LogLatency == 0 && maxAge >= liveness.PingInterval {
 		progress.LogLatency = maxAge
 	}
 	return progress

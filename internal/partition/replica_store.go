@@ -21,6 +21,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 )
 
 // Config describes the node around a ReplicaStore.
@@ -33,6 +34,7 @@ type Config struct {
 	JoinAddresses []string
 	Directory     *directory.Directory
 	Metrics       *metrics.Counters
+	Leases        *lease.Table
 }
 
 // ReplicaStore is all replicas of a node.

@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
@@ -31,6 +32,7 @@ func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 	w := &worker{replicaStore: &ReplicaStore{}}
 	w.nodeID, w.drain = nodeID, handoff.NewDrainTracker()
 	w.resources = txn.Resources{
+		Leases: &lease.Table{},
 		Environment: service.Environment{
 			Settings: txn.Settings{BulkBytes: 1, BufferBytes: 1 << 20},
 			Loop:     eventloop.New(func() time.Duration { return 0 }, func() {}), Runtime: constantRandomRuntime{},

@@ -107,7 +107,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 			Environment: service.Environment{
 				Settings: replicaStore.Settings.Settings, Loop: loop, Runtime: replicaStore.Runtime, Metrics: replicaStore.Metrics,
 			},
-			InputLag: replicaStore.InputLag,
+			Leases: replicaStore.Leases,
 		},
 		replicaStore: replicaStore, store: storage.NewStore(replicaStore.Engine, replicaStore.Settings.WriteBufferBytes),
 		replicasByID: make(map[uint64]*replica), outbox: newOutbox(replicaStore.Network),

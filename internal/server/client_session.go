@@ -14,7 +14,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
@@ -50,7 +49,8 @@ type clientSession struct {
 	denials *rate.Limiter
 
 	requests, decodedRequests *quota.Account
-	inputLag                  *inputlag.Meter
+	// renewedSessionID is 0 before the first renewal of a lease.
+	renewedSessionID uint64
 
 	// isReceiving is set while the reader holds a reservation for an incomplete request.
 	isReceiving atomic.Bool
@@ -65,7 +65,7 @@ type clientSession struct {
 func (s *Server) newClientSession(conn *transport.Conn, limited *connlimit.Conn) *clientSession {
 	return &clientSession{
 		Conn: conn, Account: s.limits.responses.NewAccount(), server: s, limited: limited, caller: security.GetCaller(conn.GetTLSState()),
-		requests: s.limits.requests.NewAccount(), decodedRequests: s.limits.decodedRequests.NewAccount(), inputLag: newInputLagMeter(),
+		requests: s.limits.requests.NewAccount(), decodedRequests: s.limits.decodedRequests.NewAccount(),
 	}
 }
 
@@ -93,7 +93,7 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadI
 			return net.ErrClosed
 		}
 		limited.RecordActivity()
-		c.waitForCapacity()
+		c.waitForCapacity(request)
 		var sender env.Sender = c
 		if release != nil {
 			sender = &releasingSender{c, release}
@@ -121,19 +121,17 @@ func isUserTransaction(request *api.Request) bool {
 }
 
 // waitForCapacity blocks a client's reader, and through TCP the client, while
-// the node or the client itself is behind.
-func (c *clientSession) waitForCapacity() {
+// the node or the client itself is behind. A renewal adds nothing to the node's backlog.
+func (c *clientSession) waitForCapacity(request *api.Request) {
 	for c.isBehind() {
 		c.LeaveLoop()
 		time.Sleep(pausePollInterval)
 	}
 	s := c.server
-	if s.node.GetBacklog() <= maxBacklog {
+	if request.GetRenewLease() != nil || s.node.GetBacklog() <= maxBacklog {
 		return
 	}
 	c.LeaveLoop()
-	c.beginPause()
-	defer c.endPause()
 	s.backlogMutex.Lock()
 	defer s.backlogMutex.Unlock()
 	for s.node.GetBacklog() > maxBacklog {

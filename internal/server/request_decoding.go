@@ -37,6 +37,9 @@ func (c *clientSession) receiveRequest() (received receivedRequest, err error) {
 	default:
 		received.refusal = c.authorizeRequest(received.request)
 	}
+	if renewal := received.request.GetRenewLease(); renewal != nil && received.refusal == nil {
+		received.refusal = c.acceptRenewal(renewal)
+	}
 	// The placement controller moves leaders away from a node that counts refusals.
 	if acquire := received.request.GetAcquirePermits(); acquire != nil && c.caller.Role == security.RoleReader {
 		acquire.RefusedCount = 0
@@ -93,7 +96,7 @@ func (c *clientSession) readFrame(received *receivedRequest) ([]byte, error) {
 func (c *clientSession) reserveMemory(received *receivedRequest, account *quota.Account, byteCount int) error {
 	// A request that needs a reservation also takes too long for the loop to decode or answer.
 	c.LeaveLoop()
-	if c.waitForMemory(account, byteCount) != nil {
+	if !account.TryReserve(byteCount) && account.Wait(c.limited.Context, byteCount) != nil {
 		return net.ErrClosed
 	}
 	releasePrevious := received.release

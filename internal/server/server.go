@@ -34,7 +34,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/security/audit"
 	"github.com/handoffdb/handoffdb/internal/transport"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 )
 
 // Config describes one server.
@@ -104,7 +103,6 @@ type Server struct {
 	limits clientLimits
 	// backlogMutex is held by the one client reader that polls the backlog.
 	backlogMutex sync.Mutex
-	inputLag     *inputlag.Meter
 	// warnings limits the log lines that other machines can cause.
 	warnings *rate.Limiter
 }
@@ -116,7 +114,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	prepareHeap()
 	const warningsPerSecond, warningBurst = 1, 20
 	s := &Server{config: config, logger: config.Logger, warnings: rate.NewLimiter(warningsPerSecond, warningBurst), reloads: make(chan struct{}, 1)}
-	s.conflicts, s.inputLag = make(chan error, 1), newInputLagMeter()
+	s.conflicts = make(chan error, 1)
 	s.acceptor.Local = transport.Identity{ClusterID: config.ClusterID, NodeID: config.Node.Node.Id, Incarnation: rand.Uint64()}
 	s.gatewayClient.server, s.gatewayClient.connect = s, client.Connect
 	s.consoleAdmin.server, s.consoleAdmin.connect = s, admin.Connect
@@ -208,7 +206,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 		return err
 	}
 	s.node, err = node.New(s.config.Node, nodeenv.Environment{
-		Runtime: s.runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger, InputLag: s.inputLag,
+		Runtime: s.runtime, Network: s.network, Log: s.log, Files: files, Engine: store, Logger: s.logger,
 		DiskEvidence: s.diskEvidence, ClearDiskEvidence: s.clearDiskEvidence,
 	})
 	if err != nil {

@@ -48,6 +48,14 @@ func (c *Conn) LeaveLoop() {
 	}
 }
 
+// RemoveReadScheduler is LeaveLoop for all further reads.
+func (c *Conn) RemoveReadScheduler() {
+	c.LeaveLoop()
+	c.socket.mutex.Lock()
+	defer c.socket.mutex.Unlock()
+	c.socket.polling = nil
+}
+
 // Abort closes the connection at once, and discards what is buffered.
 func (c *Conn) Abort() { c.abort(net.ErrClosed) }
 

@@ -46,7 +46,7 @@ func (w *chunkWriter) writeTransaction(c *transaction) (isCopied bool) {
 		return false
 	}
 	timers.Id, timers.TimeoutMs = c.ID[:], uint32(max(c.deadline-e.leader.Loop.Now(), 0).Milliseconds())
-	timers.IdleMs = uint32(e.clients.getIdleDuration(c).Milliseconds())
+	timers.IdleMs = uint32(e.clients.getSilence(c).Milliseconds())
 	if c.export.copyState == copyAged {
 		w.buffer = api.MustAppend(w.buffer, w.singleTimers)
 	} else {

@@ -5,62 +5,86 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
-const (
-	// minInputLag is the lag from which a missing request says nothing about its client.
-	minInputLag = 500 * time.Millisecond
-	// maxNodeInputLag bounds how long the lag of other connections retains the locks of a crashed
-	// client. That of its own connection ends with its last request.
-	maxNodeInputLag = time.Minute
-	// maxLaggingIdleDuration is how long a context counts as idle while its renewals may be unread.
-	// After a handoff, the rest of api.IdleTimeout lets one reach the successor.
-	maxLaggingIdleDuration = api.IdleTimeout / 2
-)
-
-// clientMonitor decides whether the client of a transaction is silent, or only slow.
+// clientMonitor decides whether the client of a transaction is silent, or only slow. See package lease.
 type clientMonitor struct {
 	leader *service.Leadership
-	// nodeInputLag covers all clients of the node. It may be nil.
-	nodeInputLag *inputlag.Meter
-	// startTime is when the leader began to serve.
-	startTime time.Duration
+	leases *lease.Table
 }
 
-// hasInputLag reports whether the node is behind with the connection of c. If c is nil, or has had
-// no request on this leader, any connection may be its client's.
-func (m *clientMonitor) hasInputLag(c *transaction, queueDelay time.Duration) bool {
-	if c != nil && c.inputLag != nil {
-		return c.inputLag.GetDuration(queueDelay) >= minInputLag
+// getTime returns the time on the clock of transaction.activityTime.
+func (m *clientMonitor) getTime() time.Duration { return m.leases.GetTime(m.leader.Loop.Now()) }
+
+// getSilence returns the time since the last request or renewal for c.
+func (m *clientMonitor) getSilence(c *transaction) time.Duration {
+	silence := max(m.getTime()-c.activityTime, 0)
+	if age, isNamed := m.leases.GetRenewalAge(c.leaseKey, m.leader.Loop.Now()); isNamed {
+		return min(silence, age)
 	}
-	duration := m.nodeInputLag.GetDuration(queueDelay)
-	return duration >= minInputLag && duration < maxNodeInputLag
+	return silence
 }
 
-// getIdleDuration returns for how long the client of c is known to have sent nothing for it.
-func (m *clientMonitor) getIdleDuration(c *transaction) time.Duration {
-	duration := m.leader.Loop.Now() - c.activityTime
-	if duration <= maxLaggingIdleDuration {
-		return duration
+// isRenewed reports whether a renewal within api.LeaseTimeout names key.
+func (m *clientMonitor) isRenewed(key lease.Key) bool {
+	age, isNamed := m.leases.GetRenewalAge(key, m.leader.Loop.Now())
+	return isNamed && age < api.LeaseTimeout
+}
+
+// hasLostLease is false for a transaction without a session.
+func (m *clientMonitor) hasLostLease(c *transaction) bool {
+	return c.leaseKey.HasSession() && m.getTime()-c.activityTime >= api.LeaseTimeout && !m.isRenewed(c.leaseKey)
+}
+
+// isIdle allows for an api.KeepAlive in the loop's queue if c has no session.
+func (m *clientMonitor) isIdle(c *transaction) bool {
+	switch duration := m.getTime() - c.activityTime; {
+	case duration < api.IdleTimeout:
+		return false
+	case !c.leaseKey.HasSession():
+		return duration-m.leader.Loop.GetClassDelay(eventloop.ClassStarted) >= api.IdleTimeout
 	}
-	queueDelay := m.leader.Loop.GetClassDelay(eventloop.ClassStarted)
-	if m.hasInputLag(c, queueDelay) {
-		return maxLaggingIdleDuration
-	}
-	return max(duration-queueDelay, maxLaggingIdleDuration)
+	return m.getSilence(c) >= api.IdleTimeout
 }
 
 func (m *clientMonitor) isExpired(c *transaction) bool {
 	return m.leader.Loop.Now() >= c.deadline || c.expiresWhenIdle && m.isIdle(c)
 }
 
-func (m *clientMonitor) isIdle(c *transaction) bool { return m.getIdleDuration(c) >= api.IdleTimeout }
+// mayAbortForWaiter reports whether holder c ends because a request waits for its locks.
+func (m *clientMonitor) mayAbortForWaiter(c *transaction) bool {
+	return c.state == stateOpen && (m.isExpired(c) || c.expiresWhenIdle && m.hasLostLease(c))
+}
 
-// isAbandoned reports whether the outcome of c, which has been prepared for age, is forced without cause.
-// A client that lags here may have yet to send the other commits. Outages are only found by forcing outcomes, so
-// that waits for at most api.IdleTimeout.
-func (m *clientMonitor) isAbandoned(c *transaction, age time.Duration) bool {
-	return age >= api.IdleTimeout || age >= service.AbandonedDelay && !m.hasInputLag(c, 0)
+// awaitsCommit reports whether status, which forces the outcome of a transaction without a record, is
+// answered as undecided. A rerun would be as slow as the commit, so a refusal could repeat for ever. A conflict
+// forces the outcome regardless, since it may be a deadlock. c is the context, or nil.
+func (m *clientMonitor) awaitsCommit(status *api.Status, c *transaction) bool {
+	switch {
+	case !status.Prepared || status.Conflict || c != nil && c.state != stateOpen:
+		return false
+	case c != nil && c.IsWaiting():
+		// A large commit on keys that are in use advances between many short waits.
+		return c.commit.large != nil && m.leader.Loop.Now()-max(c.wait.startTime, c.commit.large.advanceTime) < service.AbandonedDelay
+	case c != nil && m.hasAwaitedCommit(c):
+		return true
+	case status.SessionId == 0:
+		return false
+	}
+	return c != nil && c.leaseKey.HasSession() && !m.hasLostLease(c) || m.isRenewed(lease.Key{SessionID: status.SessionId, Number: status.SessionNumber})
+}
+
+// hasAwaitedCommit reports whether the call of c is a commit whose caller is waiting, or may still resend it.
+func (m *clientMonitor) hasAwaitedCommit(c *transaction) bool {
+	if c.call == nil || c.call.GetRequest().GetCommit() == nil {
+		return false
+	}
+	timeout := getRequestTimeout(c.call)
+	return timeout == 0 || m.leader.Loop.Now()-c.call.GetArrivalTime() < timeout+service.AbandonedDelay
+}
+
+func getLeaseKey(header *api.TransactionHeader) lease.Key {
+	return lease.Key{SessionID: header.SessionId, Number: header.SessionNumber}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
@@ -122,6 +123,9 @@ func (m *Manager) proposeCommit(c *transaction, record *logpb.TransactionRecord)
 // admit a conflicting write while another participant is still unprepared.
 func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord) {
 	record.Locks, record.Participants, record.Priority = exportLocks(c), c.record.Participants, c.Priority
+	if m.cluster.IsActive(format.SessionLeases) {
+		record.SessionId, record.SessionNumber = c.leaseKey.SessionID, c.leaseKey.Number
+	}
 	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Prepare{Prepare: record}}, func(storage.Effects) {
 		m.Metrics.Increment(metrics.Prepares)
 		c.setState(statePrepared)
@@ -131,6 +135,7 @@ func (m *Manager) proposePrepare(c *transaction, record *logpb.TransactionRecord
 		for _, call := range observers {
 			m.reportRecord(call, c.ID, c)
 		}
+		m.resolver.NotifySubscribers(c.ID)
 		if !m.leader.IsFrozen() {
 			m.resolver.ContinueAfterPrepare(&c.record)
 			m.wounder.woundAfterPrepare(c)
@@ -238,6 +243,7 @@ func (m *Manager) removeFinishedTransaction(c *transaction, outcome *api.Outcome
 		call.Respond(&api.Response{Outcome: m.resolver.AddAbortReceipt(call, c.ID, outcome)})
 	}
 	c.record.Observers = nil
+	m.resolver.NotifySubscribers(c.ID)
 	c.ResumeSnapshotWaiters()
 	if c.spilledBytes > 0 {
 		m.cleanup.StartCleanup()

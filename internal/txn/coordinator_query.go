@@ -32,12 +32,13 @@ func (w *wounder) queryNextCoordinator(waiter *transaction, holders *[]*transact
 	for now := w.leader.Loop.Now(); len(*holders) > 0; {
 		c := (*holders)[0]
 		*holders = (*holders)[1:]
-		isIdle := c.state == stateOpen && now-c.activityTime >= c.getCoordinatorQueryDelay()
+		isIdle := c.state == stateOpen && w.clients.getTime()-c.activityTime >= c.getCoordinatorQueryDelay()
 		if !isIdle || now < c.coordinatorQueryTime || c.ID.HomePartitionID() == w.leader.PartitionID {
 			continue
 		}
 		c.coordinatorQueryTime = now + coordinatorQueryInterval
-		request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:]}}}
+		// A prepared coordinator needs no round for this query, since it announces the outcome that it finds.
+		request := &api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: c.ID[:], OwnRecord: true}}}
 		w.peers.CallPartition(c.ID.HomePartitionID(), request, func(response *api.Response) {
 			hasEnded := response.Outcome.IsFinal() || response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED
 			if !w.leader.IsFrozen() && c.state == stateOpen && hasEnded {

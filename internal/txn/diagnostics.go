@@ -14,7 +14,7 @@ const minListedIdleTime = time.Second
 func (m *Manager) describeTransaction(c *transaction) *api.TransactionInfo {
 	t, now := &c.timeline, m.Loop.Now()
 	info := &api.TransactionInfo{
-		Id: m.listID(c), PartitionId: m.id, State: c.getStateName(), Client: t.describeClient(),
+		Id: m.listID(c), PartitionId: m.id, State: c.getStateName(), Client: cmp.Or(t.describeClient(), m.Leases.GetClientName(c.leaseKey)),
 		LockCount: uint32(c.GetLockCount()), WriteBytes: uint64(c.writes.GetBytes() + c.spilledBytes),
 	}
 	switch duration := (now - t.phaseStartTime).Microseconds(); t.phase {

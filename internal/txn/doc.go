@@ -28,7 +28,7 @@
 // A transaction that the leader aborts keeps its cause until the client has been told, or until its
 // timeout, since the client would rebuild a missing one. A failover loses it. Of those whose clients have
 // been silent for 10 s, a partition keeps the latest 2,048, and none once its loop has used half of its
-// memory. While the node is behind with reading a connection, its transactions do not expire as idle.
+// memory. Package lease decides when a client is silent.
 //
 // # Conflicts
 //
@@ -76,11 +76,9 @@
 // A query that forces the outcome makes a participant without a record log an abort record. Unless that
 // is for a conflict or a client, the participant answers undecided instead while the commit is pending:
 //
-//   - It may be unread, or in the loop's queue. A query that finds nothing is handled again after the
-//     queued commits.
+//   - Its session renews it on this node, so it may be in any queue, or be resent after a handoff.
 //   - It is executing, or waits for a step or its rows, until 2 s after its request's timeout.
 //   - It is executed in steps and waits for a lock, until it has not advanced for 2 s.
-//   - A handoff may have interrupted it in the last 2 s, unless its client has been silent for 10 s.
 //
 // A gateway's caller may resend the wrong request. The records and outcomes of its commit therefore hold
 // a digest of all operations, and prepare records with different digests abort the transaction. Its

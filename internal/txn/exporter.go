@@ -98,12 +98,26 @@ func (e *exporter) CancelExport() *logpb.HandoffChunk {
 	return &logpb.HandoffChunk{FormatVersion: storage.HandoffFormatVersion, First: true}
 }
 
+// exportPreparedTimers appends the silence of the prepared transactions to buffer. It omits the short
+// ones, which are nearly all.
+func (e *exporter) exportPreparedTimers(buffer []byte) []byte {
+	batch := &logpb.TransactionContexts{}
+	for _, c := range e.transactions.Members() {
+		if c.IsPrepared() && len(batch.PreparedTimers) < e.leader.Settings.BulkBytes/timerBytes {
+			if silence := e.clients.getSilence(c); silence >= service.RetryInterval {
+				batch.PreparedTimers = append(batch.PreparedTimers, &logpb.ContextTimers{Id: c.ID[:], IdleMs: uint32(silence.Milliseconds())})
+			}
+		}
+	}
+	return api.MustAppend(buffer, batch)
+}
+
 // exportTransaction sets exported, except for the packed writes, which it returns.
 func exportTransaction(c *transaction, timers *logpb.ContextTimers, exported *logpb.TransactionContext) (packed []byte) {
 	writes, packed := c.writes.Export()
 	*exported.Header = api.TransactionHeader{
 		Id: c.ID[:], Priority: c.Priority, Epoch: c.epoch, Sequence: c.sequence,
-		TimeoutMs: timers.TimeoutMs, ExpiresWhenIdle: c.expiresWhenIdle,
+		TimeoutMs: timers.TimeoutMs, ExpiresWhenIdle: c.expiresWhenIdle, SessionId: c.leaseKey.SessionID, SessionNumber: c.leaseKey.Number,
 	}
 	*exported = logpb.TransactionContext{
 		Header: exported.Header, Writes: writes, Locks: exportLocks(c),

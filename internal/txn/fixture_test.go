@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
@@ -38,6 +39,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{engine: &meteredEngine{Engine: engine.NewMemory()}}
 	f.Replica = servicetest.NewReplicaOn(t, f.engine, &f.resources.Environment)
 	f.resources.ClusterTag, f.resources.GetRoute = clusterTag, func(uint64) *api.Route { return nil }
+	f.resources.Leases = &lease.Table{}
 	f.startTerm()
 	return f
 }

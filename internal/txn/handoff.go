@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 )
 
 // HasRecentContext reports whether a transaction that began here within maxAge
@@ -43,7 +44,7 @@ func (m *Manager) Freeze() (chunks []*logpb.HandoffChunk) {
 	for {
 		chunk, isComplete := m.ExportChunk(nil)
 		if chunks = append(chunks, chunk); isComplete && len(m.pacing.changed) == 0 {
-			chunk.Contexts, chunk.Seal = m.readOnly.exportCommits(chunk.Contexts), true
+			chunk.Contexts, chunk.Seal = m.exportPreparedTimers(m.readOnly.exportCommits(chunk.Contexts)), true
 			return chunks
 		}
 	}
@@ -54,10 +55,12 @@ func (m *Manager) restorePrepared() {
 		record := prepared.Record
 		c := m.addTransaction(api.TransactionID(record.Id), record.Priority)
 		c.setState(statePrepared)
-		c.record.Participants = record.Participants
+		c.record.Participants, c.leaseKey = record.Participants, lease.Key{SessionID: record.SessionId, Number: record.SessionNumber}
+		c.activityTime = m.clients.getTime() - max(m.Loop.Now()-prepared.Time, m.preparedSilences[c.ID])
 		m.restoreLocks(c, record.Writes, record.Locks)
 		m.escrow.restoreReservations(c, record.Writes)
 	}
+	m.preparedSilences = nil
 }
 
 // ImportStep imports about Settings.BulkBytes of the chunks that follow those passed to

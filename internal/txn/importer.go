@@ -28,6 +28,8 @@ type importer struct {
 
 	// importedCount is the number of handoff chunks that are imported.
 	importedCount int
+	// preparedSilences holds those of the seal, until the prepare records are restored.
+	preparedSilences map[api.TransactionID]time.Duration
 }
 
 // GetImportedCount returns the number of handoff chunks that i has imported.
@@ -52,6 +54,12 @@ func (i *importer) ImportChunk(chunk []byte) {
 	}
 	for _, commit := range batch.ReadOnlyCommits {
 		i.readOnly.addCommit(commit.Epoch, time.Duration(commit.TimeoutMs)*time.Millisecond)
+	}
+	if len(batch.PreparedTimers) > 0 {
+		i.preparedSilences = map[api.TransactionID]time.Duration{}
+	}
+	for _, timers := range batch.PreparedTimers {
+		i.preparedSilences[api.TransactionID(timers.Id)] = time.Duration(timers.IdleMs) * time.Millisecond
 	}
 	for _, timers := range batch.Timers {
 		i.importTimers(i.registry.findTransaction(api.TransactionID(timers.Id)), timers.TimeoutMs, timers.IdleMs)

@@ -5,10 +5,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/storage"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/cleanup"
 	"github.com/handoffdb/handoffdb/internal/txn/cut"
 	"github.com/handoffdb/handoffdb/internal/txn/feed"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 	"github.com/handoffdb/handoffdb/internal/txn/records"
@@ -24,8 +24,8 @@ type Resources struct {
 	service.Environment
 	// PurgeSummary is the node's latest, or nil.
 	PurgeSummary *purge.Summary
-	// InputLag covers all clients of the node. It may be nil.
-	InputLag *inputlag.Meter
+	// Leases is shared by all loops of the node.
+	Leases *lease.Table
 	// CutGroups executes the steps of cuts that address the loop.
 	CutGroups cut.Groups
 	// Feeds lets one read of changes cover all leaders of the loop.
@@ -113,6 +113,7 @@ func (m *Manager) initialize(partition *storage.Partition, locks *lock.Table[*tr
 	m.transactionsByID, m.lastEpoch = make(map[api.TransactionID]*transaction), m.Runtime.GetRandom()>>1
 
 	leader := &m.leader
+	m.clients = clientMonitor{leader: leader, leases: m.Leases}
 	m.rows = rowView{leader: leader}
 	m.escrow = pendingAdds{locks: locks, rows: &m.rows}
 	m.queues = keyQueues{leader: leader, locks: locks, contendedKeys: &m.contendedKeys, refuseWaiter: m.refuseWaiter}
@@ -130,8 +131,8 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 		m.ImportChunk(chunk)
 	}
 	for _, c := range m.transactions.Members() {
-		c.activityTime += m.Loop.Now()
-		c.creationTime = c.activityTime
+		c.creationTime = c.activityTime + m.Loop.Now()
+		c.activityTime += m.clients.getTime()
 	}
 	m.Metrics.Add(metrics.ContextsHandedOff, int64(m.transactions.Len()))
 	m.restorePrepared()
@@ -202,7 +203,7 @@ func (m *Manager) Tick() (isBusy bool) {
 	for _, s := range m.services {
 		isBusy = s.Tick(isSweepDue) || isBusy
 	}
-	return isBusy || m.transactions.Len()+m.ended.countIDs()+len(m.readOnly.commits)+len(m.queues.queuesByKey) > 0
+	return isBusy || m.resolver.HasSubscriptions() || m.transactions.Len()+m.ended.countIDs()+len(m.readOnly.commits)+len(m.queues.queuesByKey) > 0
 }
 
 // GetOpenCount returns the number of transactions with a context that is not aborted.

@@ -10,6 +10,7 @@ import (
 // sealedManager is a frozen Manager, with its state at the seal.
 type sealedManager struct {
 	*Manager
+	// sealTime is on the clock of the leases.
 	sealTime    time.Duration
 	copiedCount int
 }
@@ -19,7 +20,7 @@ type sealedManager struct {
 // which must be closed by then, instead of building them again. Few switches need it, so only
 // that call initializes it.
 func (m *Manager) NewSuccessor() *Manager {
-	return &Manager{Resources: m.Resources, predecessor: &sealedManager{m, m.Loop.Now(), m.countCopiedTransactions()}}
+	return &Manager{Resources: m.Resources, predecessor: &sealedManager{m, m.clients.getTime(), m.countCopiedTransactions()}}
 }
 
 // HasPredecessor reports whether m is a result of NewSuccessor, which takes no ImportChunk.

@@ -33,7 +33,8 @@ func (m *Manager) registerTransaction(c *transaction) {
 func (m *Manager) openTransaction(header *api.TransactionHeader, epoch uint64) *transaction {
 	c := m.addTransaction(api.TransactionID(header.Id), header.Priority)
 	now := m.Loop.Now()
-	c.epoch, c.creationTime, c.activityTime = epoch, now, now
+	c.epoch, c.creationTime, c.activityTime = epoch, now, m.clients.getTime()
+	c.leaseKey = getLeaseKey(header)
 	c.deadline, c.expiresWhenIdle = now+time.Duration(header.TimeoutMs)*time.Millisecond, header.ExpiresWhenIdle
 	return c
 }
@@ -88,6 +89,9 @@ func (m *Manager) sweepTransactions() {
 	for _, c := range m.transactions.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
+			if c.state == stateAborted && m.clients.isRenewed(c.leaseKey) {
+				m.retainAbortCause(c)
+			}
 			if m.clients.isExpired(c) {
 				expired = append(expired, c)
 			} else if c.state == stateAborted && m.clients.isIdle(c) {
@@ -122,17 +126,20 @@ func (m *Manager) selectExcessAborts(abandoned []*transaction) []*transaction {
 	return abandoned[maxAbandonedAbortCount:]
 }
 
+// retainAbortCause follows a renewal of c, whose client may be waiting elsewhere and has yet to learn the cause.
+func (m *Manager) retainAbortCause(c *transaction) {
+	c.deadline = max(c.deadline, m.Loop.Now()+api.IdleTimeout)
+}
+
 func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 	for _, id := range keepAlive.TransactionIds {
 		if len(id) != api.TransactionIDBytes {
 			continue
 		}
 		if c := m.transactionsByID[api.TransactionID(id)]; c != nil {
-			c.activityTime, c.timeline.client = m.Loop.Now(), cmp.Or(c.timeline.client, call.GetClient())
-			c.inputLag = cmp.Or(call.GetInputLag(), c.inputLag)
+			c.activityTime, c.timeline.client = m.clients.getTime(), cmp.Or(c.timeline.client, call.GetClient())
 			if c.state == stateAborted {
-				// The client may still be waiting elsewhere, and has yet to learn the cause.
-				c.deadline = max(c.deadline, m.Loop.Now()+api.IdleTimeout)
+				m.retainAbortCause(c)
 			}
 			if c.export.copyState == copyCurrent {
 				c.export.copyState = copyAged

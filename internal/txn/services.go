@@ -35,7 +35,6 @@ func (m *Manager) startServices(replica Replica) {
 		WaitingReads: waitingReads, Unpins: &m.unpins,
 	})
 
-	m.clients = clientMonitor{leader: leader, nodeInputLag: m.InputLag, startTime: m.Loop.Now()}
 	m.disk = diskGate{leader: leader, load: replica}
 	m.exporter = exporter{leader: leader, transactions: &m.transactions, transactionsByID: m.transactionsByID, clients: &m.clients}
 	m.wounder = wounder{leader: leader, locks: m.locks, peers: replica, clients: &m.clients, resolver: m.resolver, cuts: m.cuts, abort: m.abort}

@@ -76,7 +76,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	if m.phases.recordRequest(c, call, header); c.call != nil {
 		c.call.Respond(nil)
 	}
-	c.call, c.sequence, c.activityTime, c.inputLag = call, header.Sequence, m.Loop.Now(), call.GetInputLag()
+	c.call, c.sequence, c.activityTime, c.leaseKey = call, header.Sequence, m.clients.getTime(), getLeaseKey(header)
 	switch {
 	case m.refuseIfCommitMayBeLost(c):
 	case c.state == stateAborted:

@@ -5,9 +5,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 )
 
-func (m *Manager) handleStatus(call Call, status *api.Status) { m.answerStatus(call, status, true) }
-
-func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
+func (m *Manager) handleStatus(call Call, status *api.Status) {
 	id := api.TransactionID(status.TransactionId)
 	c := m.transactionsByID[id]
 	if status.OwnRecord && c != nil && c.state == stateCommitting {
@@ -15,12 +13,11 @@ func (m *Manager) answerStatus(call Call, status *api.Status, mayDefer bool) {
 	}
 	switch {
 	case m.reportRecord(call, id, c):
-	case !status.Settle, isAbandonmentQuery(status) && m.clients.mayHavePendingCommit(c):
-		undecided := &api.Outcome{MayLackRecord: c == nil && m.records.MayLackForeignRecord(status) || m.records.MayHaveLostRecord(status)}
-		m.leader.RespondAsLeader(call, &api.Response{Outcome: undecided})
+	case !status.Settle, m.clients.awaitsCommit(status, c):
+		mayLackRecord := c == nil && m.records.MayLackForeignRecord(status) || m.records.MayHaveLostRecord(status)
+		m.leader.RespondAsLeader(call, m.resolver.NewUndecidedResponse(status, mayLackRecord))
 	case c == nil && m.refuseIfForeign(call, id):
 	case m.refuseIfRecordMayBeLost(call, id, c):
-	case mayDefer && m.deferBehindQueuedCommits(call, status):
 	default:
 		m.writeAbortRecord(call, id, c)
 	}

@@ -55,7 +55,7 @@ func (r *reader) verifyTentativeRead(c *transaction, tentative *tentativeRead) *
 	for _, holder := range tentative.holders {
 		// An earlier holder's resolution may have ended this one.
 		if holder.state == statePrepared {
-			r.resolver.ResolvePrepared(&holder.record, false)
+			r.resolver.RefreshPrepared(&holder.record, false)
 		}
 	}
 	return tentative

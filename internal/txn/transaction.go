@@ -6,8 +6,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/storage"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 	"github.com/handoffdb/handoffdb/internal/txn/escrow"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 	"github.com/handoffdb/handoffdb/internal/txn/writeset"
@@ -75,8 +75,6 @@ type transaction struct {
 	// accountedBytes is what the loop's memory includes for the transaction.
 	accountedBytes int
 	creationTime   time.Duration
-	// inputLag is that of the connection of the latest request or renewal, or nil.
-	inputLag *inputlag.Meter
 	// abortLimit names the limit behind ABORT_CAUSE_OVERLOADED.
 	abortLimit string
 	// coordinatorQueryTime is the earliest time of the next queryCoordinators for this holder.
@@ -101,9 +99,11 @@ type handedOffState struct {
 	// presents it knows that all its answered statements are in effect.
 	epoch uint64
 	// sequence is that of the newest request.
-	sequence               uint64
-	writes                 writeset.Set
+	sequence uint64
+	writes   writeset.Set
+	// activityTime is that of the latest request, on the clock of the leases.
 	activityTime, deadline time.Duration
+	leaseKey               lease.Key
 	abortCause             api.AbortCause
 	expiresWhenIdle        bool
 	// isIDListed is set once a listing has shown the ID, whose status may then be queried.
@@ -184,8 +184,9 @@ func (c *transaction) getStateName() string {
 
 func (c *transaction) isOpen() bool { return c.state == stateOpen }
 
-// IsRecordProposed, IsPrepared and IsAwaited implement resolver.Owner.
+// These implement resolver.Owner.
 
+func (c *transaction) GetLeaseKey() lease.Key { return c.leaseKey }
 func (c *transaction) IsRecordProposed() bool { return c.state == stateCommitting }
 func (c *transaction) IsPrepared() bool       { return c.state == statePrepared }
 func (c *transaction) IsAwaited() bool        { return c.HasDependents() || len(c.snapshotWaiters) > 0 }

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"math"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -75,11 +74,18 @@ func (v transactionView) LogOutcome(record *resolver.Record, outcome *api.Outcom
 func (v transactionView) ForceOutcomeOnLoop(id api.TransactionID) {
 	for _, m := range v.manager.busyManagers.Members() {
 		if c := m.transactionsByID[id]; c != nil && c.IsPrepared() && !m.leader.IsFrozen() {
-			m.resolver.ResolvePrepared(&c.record, true)
+			m.resolver.RefreshPrepared(&c.record, true)
 		}
 	}
 }
 
-func (v transactionView) IsAbandoned(record *resolver.Record, age time.Duration) bool {
-	return v.manager.clients.isAbandoned(record.Owner.(*transaction), age)
+func (v transactionView) HasLostLease(record *resolver.Record) bool {
+	return v.manager.clients.hasLostLease(record.Owner.(*transaction))
+}
+
+func (v transactionView) FindPrepared(id api.TransactionID) *resolver.Record {
+	if c := v.manager.transactionsByID[id]; c != nil && c.IsPrepared() {
+		return &c.record
+	}
+	return nil
 }

@@ -95,12 +95,12 @@ func (w *wounder) woundBlockers(c *transaction) {
 	hasWounded, blockers := false, w.listWoundCandidates(c)
 	for _, blocker := range blockers {
 		switch {
-		case blocker.state == stateOpen && w.clients.isExpired(blocker):
+		case w.clients.mayAbortForWaiter(blocker):
 			w.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		case c.IsLinked() && c.IsOlderThan(&blocker.Owner):
 			hasWounded = w.woundHolder(blocker) || hasWounded
 		case blocker.state == statePrepared:
-			w.resolver.ResolvePrepared(&blocker.record, false)
+			w.resolver.ResolvePrepared(&blocker.record, w.clients.hasLostLease(blocker))
 		}
 	}
 	if hasWounded {

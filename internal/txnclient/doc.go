@@ -1,14 +1,15 @@
 // Package txnclient holds the parts of the Go client whose state outlives a call. Package client
 // drives transactions with them, and converts their errors to its public types.
 //
-// All blocking and all tasks go through Cluster.Platform. A Renewer, a Releaser and an
+// All blocking and all tasks go through Cluster.Platform. A Session, a Releaser and an
 // UnansweredStatements are safe for concurrent use.
 //
 // # Renewals
 //
-// A context expires after api.IdleTimeout without a request. Every 2 s, a Renewer sends each
-// partition one KeepAlive, for the open transactions that have used it for a second or more. It
-// then locates the leader, which reveals switches and the children of splits.
+// Every 500 ms, a Session renews its lease on each node with a replica of a partition that a transaction
+// has used for 250 ms or more; see package lease. The response has the routes that have changed, which
+// reveals splits and moves. A renewal uses a connection of its own if the client has many open
+// transactions, or if the ordinary one does not answer within 250 ms.
 //
 // # Releases
 //

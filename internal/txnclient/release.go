@@ -19,6 +19,8 @@ const (
 	ReleaseTimeout = time.Second
 	// flushPollInterval spaces the checks with which Close waits for a background round.
 	flushPollInterval = 5 * time.Millisecond
+	// childLookupTimeout bounds how long the lookup of a split partition's children delays a round.
+	childLookupTimeout = 200 * time.Millisecond
 	// maxReleaseCalls bounds the requests of one round. No pause follows a full round.
 	maxReleaseCalls = 1024
 	// MaxPendingReleases bounds the memory of a Releaser to about 4 MB, plus 200 bytes per

@@ -7,7 +7,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 )
 
 // Environment is the outside world of one run of one node.
@@ -18,8 +17,6 @@ type Environment struct {
 	Files   env.Files
 	Engine  engine.Engine
 	Logger  *slog.Logger
-	// InputLag covers the readers of all clients. It is nil if they never pause.
-	InputLag *inputlag.Meter
 	// DiskEvidence is what the replicas have yet to log.
 	DiskEvidence DiskEvidence
 	// ClearDiskEvidence is called once they have, if DiskEvidence.IsPending. It may block on the disk.

@@ -90,7 +90,7 @@ func (n *network) PinCluster(ctx context.Context, endpoints []string, expected a
 	}
 	results := make(chan error, len(endpoints))
 	for _, address := range endpoints {
-		c := n.getConnection(address)
+		c := n.getConnection(connectionKey{address: address})
 		go func() {
 			<-c.dialEnded
 			results <- c.dialErr

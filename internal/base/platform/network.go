@@ -31,7 +31,7 @@ const (
 	busyPendingCount = 32
 )
 
-// network multiplexes a client's requests over one connection per address.
+// network multiplexes a client's requests over one connection per address. Renewals of leases may have a second one.
 type network struct {
 	tlsConfig *tls.Config
 	// socketAddresses is that of system.
@@ -42,12 +42,21 @@ type network struct {
 	pin         *ClusterPin
 
 	mutex       sync.RWMutex
-	connections map[string]*connection
+	connections map[connectionKey]*connection
 	isClosed    bool
 }
 
+type connectionKey struct {
+	address     string
+	isDedicated bool
+}
+
+func newConnectionKey(address string, request *api.Request) connectionKey {
+	return connectionKey{address, request.GetRenewLease().GetUsesDedicatedConnection()}
+}
+
 func newNetwork(tlsConfig *tls.Config) *network {
-	n := &network{tlsConfig: tlsConfig, pin: NewClusterPin(""), connections: map[string]*connection{}}
+	n := &network{tlsConfig: tlsConfig, pin: NewClusterPin(""), connections: map[connectionKey]*connection{}}
 	n.dialContext, n.cancelDials = context.WithCancel(context.Background())
 	return n
 }
@@ -59,13 +68,13 @@ func (n *network) NewMailbox() Mailbox {
 }
 
 func (n *network) SendOneWay(address string, request *api.Request) {
-	_ = n.getConnection(address).send(request, recipient{}) // One-way requests may be lost.
+	_ = n.getConnection(newConnectionKey(address, request)).send(request, recipient{}) // One-way requests may be lost.
 }
 
 // getConnection returns a connection that may still be dialing, or have failed.
-func (n *network) getConnection(address string) *connection {
+func (n *network) getConnection(key connectionKey) *connection {
 	n.mutex.RLock()
-	c := n.connections[address]
+	c := n.connections[key]
 	n.mutex.RUnlock()
 	if c != nil && !c.isReplaceable.Load() {
 		return c
@@ -75,10 +84,10 @@ func (n *network) getConnection(address string) *connection {
 	if n.isClosed {
 		return &connection{err: net.ErrClosed}
 	}
-	if c = n.connections[address]; c == nil || c.isReplaceable.Load() {
+	if c = n.connections[key]; c == nil || c.isReplaceable.Load() {
 		c = &connection{pending: map[uint64]recipient{}, dialEnded: make(chan struct{})}
-		n.connections[address] = c
-		go c.run(n, address)
+		n.connections[key] = c
+		go c.run(n, key.address)
 	}
 	return c
 }

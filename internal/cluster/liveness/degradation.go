@@ -33,7 +33,7 @@ const (
 // Progress is what a node has observed of its log and its loops since the previous tick.
 type Progress struct {
 	// LogLatency is the shortest time that a record took to become durable. If none did,
-	// it is the age of the oldest waiting record, or 0.
+	// it is the age of a record that has waited since the previous tick, or 0.
 	LogLatency time.Duration
 	// StallDuration is how long a loop or the log has had work without completing any.
 	StallDuration time.Duration

@@ -782,8 +782,10 @@ type TransactionContexts struct {
 	Timers   []*ContextTimers `protobuf:"bytes,3,rep,name=timers,proto3" json:"timers,omitempty"`
 	// Oldest first.
 	ReadOnlyCommits []*ReadOnlyCommit `protobuf:"bytes,10,rep,name=read_only_commits,json=readOnlyCommits,proto3" json:"read_only_commits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the seal: the idle_ms of transactions with a prepare record, which a follower may have applied late.
+	PreparedTimers []*ContextTimers `protobuf:"bytes,600,rep,name=prepared_timers,json=preparedTimers,proto3" json:"prepared_timers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransactionContexts) Reset() {
@@ -840,6 +842,13 @@ func (x *TransactionContexts) GetTimers() []*ContextTimers {
 func (x *TransactionContexts) GetReadOnlyCommits() []*ReadOnlyCommit {
 	if x != nil {
 		return x.ReadOnlyCommits
+	}
+	return nil
+}
+
+func (x *TransactionContexts) GetPreparedTimers() []*ContextTimers {
+	if x != nil {
+		return x.PreparedTimers
 	}
 	return nil
 }
@@ -2369,13 +2378,14 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\aidle_ms\x18\x04 \x01(\rR\x06idleMs\x126\n" +
 	"\vabort_cause\x18\x05 \x01(\x0e2\x15.handoffdb.AbortCauseR\n" +
 	"abortCause\x12\x1b\n" +
-	"\tid_listed\x18\x06 \x01(\bR\bidListed\"\xe6\x01\n" +
+	"\tid_listed\x18\x06 \x01(\bR\bidListed\"\xaa\x02\n" +
 	"\x13TransactionContexts\x129\n" +
 	"\bcontexts\x18\x01 \x03(\v2\x1d.handoffdb.TransactionContextR\bcontexts\x12\x1b\n" +
 	"\tended_ids\x18\x02 \x03(\fR\bendedIds\x120\n" +
 	"\x06timers\x18\x03 \x03(\v2\x18.handoffdb.ContextTimersR\x06timers\x12E\n" +
 	"\x11read_only_commits\x18\n" +
-	" \x03(\v2\x19.handoffdb.ReadOnlyCommitR\x0freadOnlyCommits\"E\n" +
+	" \x03(\v2\x19.handoffdb.ReadOnlyCommitR\x0freadOnlyCommits\x12B\n" +
+	"\x0fprepared_timers\x18\xd8\x04 \x03(\v2\x18.handoffdb.ContextTimersR\x0epreparedTimers\"E\n" +
 	"\x0eReadOnlyCommit\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2592,28 +2602,29 @@ var file_logpb_log_proto_depIdxs = []int32{
 	3,  // 24: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
 	6,  // 25: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
 	5,  // 26: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	23, // 27: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	34, // 28: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	25, // 29: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	25, // 30: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	35, // 31: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	11, // 32: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
-	13, // 33: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	10, // 34: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	27, // 35: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	18, // 36: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	18, // 37: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	17, // 38: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	29, // 39: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
-	36, // 40: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
-	19, // 41: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	37, // 42: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	20, // 43: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	6,  // 27: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
+	23, // 28: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	34, // 29: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	25, // 30: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	25, // 31: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	35, // 32: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	11, // 33: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
+	13, // 34: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	10, // 35: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	27, // 36: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	18, // 37: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	18, // 38: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	17, // 39: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	29, // 40: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
+	36, // 41: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
+	19, // 42: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	37, // 43: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	20, // 44: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_logpb_log_proto_init() }

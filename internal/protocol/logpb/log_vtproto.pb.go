@@ -920,6 +920,20 @@ func (m *TransactionContexts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PreparedTimers) > 0 {
+		for iNdEx := len(m.PreparedTimers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PreparedTimers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x25
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.ReadOnlyCommits) > 0 {
 		for iNdEx := len(m.ReadOnlyCommits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ReadOnlyCommits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2726,6 +2740,12 @@ func (m *TransactionContexts) SizeVT() (n int) {
 		for _, e := range m.ReadOnlyCommits {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PreparedTimers) > 0 {
+		for _, e := range m.PreparedTimers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -5066,6 +5086,40 @@ func (m *TransactionContexts) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadOnlyCommits = append(m.ReadOnlyCommits, &ReadOnlyCommit{})
 			if err := m.ReadOnlyCommits[len(m.ReadOnlyCommits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedTimers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreparedTimers = append(m.PreparedTimers, &ContextTimers{})
+			if err := m.PreparedTimers[len(m.PreparedTimers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10004,6 +10058,40 @@ func (m *TransactionContexts) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReadOnlyCommits = append(m.ReadOnlyCommits, &ReadOnlyCommit{})
 			if err := m.ReadOnlyCommits[len(m.ReadOnlyCommits)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedTimers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreparedTimers = append(m.PreparedTimers, &ContextTimers{})
+			if err := m.PreparedTimers[len(m.PreparedTimers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -5,10 +5,17 @@
 // arrives, the participant asks the coordinator, the partition that the transaction's ID names. In one round,
 // the coordinator asks every participant. If the round forces the outcome, each either reports its prepare
 // record or logs an abort record, which refuses any future one. A client's status query does the same, which
-// is why its answer is final. A participant forces the outcome after 2 s, or at once for a conflict.
+// is why its answer is final. A participant forces the outcome after 2 s, once the client's lease is lost, or at
+// once for a conflict.
 //
 // If a prepared transaction on two partitions blocks others, the leader on which it does also asks the
 // other partition for its prepare record, which saves the hop through the client.
+//
+// # Subscriptions
+//
+// A partition that answers as undecided remembers the sender, and sends it an api.RecordNotice with its next
+// record of the transaction. Until then the sender repeats its round only every 2 s, for a lost notice or
+// leader. A notice merely starts a round, so losing, repeating or forging one changes no outcome.
 //
 // # Invariants
 //

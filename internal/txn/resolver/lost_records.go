@@ -18,9 +18,9 @@ func (s *Service) countLostRecord(r *Record, round *queryRound) {
 	s.countPrepared(r, round, &api.Outcome{})
 }
 
-// HandleCall executes an api.ResolveAbsent. It lets the next rounds count the records of absent partitions as lost.
+// handleResolveAbsent lets the next rounds count the records of absent partitions as lost.
 // A missing route alone proves nothing to a partition that has lost no data.
-func (s *Service) HandleCall(call service.Call) {
+func (s *Service) handleResolveAbsent(call service.Call) {
 	s.absentIDs = call.GetRequest().GetResolveAbsent().GetPartitionIds()
 	var unknownIDs []uint64
 	for _, r := range s.transactions.ListPrepared() {

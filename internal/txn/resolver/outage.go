@@ -113,7 +113,7 @@ func (s *Service) SweepPrepared(prepared []*Record) {
 		record := s.leader.Partition.Prepared.Get(r.ID)
 		if _, isBlocked := s.findUnavailableParticipant(r); !isBlocked {
 			if age := now - record.Time; age >= s.getFirstRoundDelay(r) {
-				s.resolveInSweep(r, s.transactions.IsAbandoned(r, age))
+				s.resolveInSweep(r, age >= service.AbandonedDelay || s.transactions.HasLostLease(r))
 			}
 			continue
 		}
@@ -126,6 +126,7 @@ func (s *Service) SweepPrepared(prepared []*Record) {
 		s.startRound(next, true, false)
 	}
 	s.probePartitions(awaitedIDs)
+	s.sweepSubscriptions()
 }
 
 // resolveInSweep is ResolvePrepared within the loop's budget. The budget covers the rounds that

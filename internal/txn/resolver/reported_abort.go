@@ -19,7 +19,7 @@ func (s *Service) RecordAbortReport(r *Record, reported *api.Outcome) {
 		r.hasAbortReport = true
 		s.verifyAbortReport(r)
 	} else if r.Owner.IsPrepared() {
-		s.ResolvePrepared(r, true)
+		s.RefreshPrepared(r, true)
 	}
 }
 

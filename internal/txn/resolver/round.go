@@ -8,6 +8,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
@@ -16,6 +17,8 @@ type queryRound struct {
 	startTime time.Duration
 	// isForcing and isConflict are the fields of the round's status queries.
 	isForcing, isConflict bool
+	// leaseKey is zero if a client has asked for the end of the transaction, which no lease delays.
+	leaseKey lease.Key
 	// isBudgeted is set if the round counts against maxSweepRoundRate.
 	isBudgeted bool
 	// prepareTimestamp is that of this partition's record.
@@ -34,6 +37,9 @@ type queryRound struct {
 	commitDigest uint64
 	// hasLostRecord is set once a participant could not tell whether it had prepared.
 	hasLostRecord bool
+	// hasSubscription is set once an undecided answer has promised a notice. needsSuccessor is set once one
+	// has not, or a notice has arrived.
+	hasSubscription, needsSuccessor bool
 	// observers are the status queries that precede the round. Only they may be answered
 	// as undecided: a later one may follow a commit that was acknowledged meanwhile.
 	observers []service.Call
@@ -61,6 +67,10 @@ func isForcingClientQuery(call service.Call) bool {
 	return isForcingQuery(call) && !call.GetRequest().GetStatus().GetPrepared()
 }
 
+func isForcingQueryWithoutSession(call service.Call) bool {
+	return isForcingQuery(call) && call.GetRequest().GetStatus().SessionId == 0
+}
+
 // IsConflictQuery reports whether call forces an outcome because a transaction waits for it.
 func IsConflictQuery(call service.Call) bool { return call.GetRequest().GetStatus().GetConflict() }
 
@@ -74,7 +84,7 @@ func (s *Service) ResolvePrepared(r *Record, forcesOutcome bool) {
 // participant that is not prepared refuses the transaction.
 func (s *Service) startResolution(r *Record, forcesOutcome, isConflict bool) {
 	r.mustAbortPendingCommit = r.mustAbortPendingCommit || isConflict
-	if last := r.lastRound; last != nil && (last.isForcing || !forcesOutcome) && !s.allowNextRound(r) {
+	if last := r.lastRound; last != nil && (last.isForcing || !forcesOutcome) && (s.awaitsNotice(r, forcesOutcome) || !s.allowNextRound(r)) {
 		return
 	}
 	if _, isBlocked := s.findUnavailableParticipant(r); !isBlocked {
@@ -92,11 +102,16 @@ func (s *Service) allowNextRound(r *Record) bool {
 
 func (s *Service) startRound(r *Record, forcesOutcome, isConflict bool) {
 	s.leader.Metrics.Increment(metrics.Resolutions)
+	// Otherwise each renewal of a subscription would be followed by a forcing round.
+	forcesOutcome = forcesOutcome || r.lastRound != nil && r.lastRound.isForcing && r.lastRound.hasSubscription
 	isConflict = isConflict || forcesOutcome && r.mustAbortPendingCommit
 	round := &queryRound{
 		startTime: s.leader.Loop.Now(), isForcing: forcesOutcome, isConflict: isConflict, prepareTimestamp: s.leader.Partition.Prepared.Get(r.ID).Record.Timestamp,
 		participants: []uint64{s.leader.PartitionID}, lossCountsByID: map[uint64]uint64{s.leader.PartitionID: 0}, observers: slices.Clone(r.Observers),
 		queryQueue: s.newQueryQueue(r),
+	}
+	if !r.hasAbortReport && !slices.ContainsFunc(r.Observers, isForcingQueryWithoutSession) {
+		round.leaseKey = r.Owner.GetLeaseKey()
 	}
 	r.lastRound, r.hasForcedOutcome = round, r.hasForcedOutcome || forcesOutcome
 	if coordinator := r.ID.HomePartitionID(); coordinator != s.leader.PartitionID {
@@ -132,10 +147,16 @@ func (s *Service) queryStatus(r *Record, round *queryRound, partitionID uint64) 
 	if s.cluster.IsActive(format.LossCounts) {
 		request.GetStatus().LossCount = new(round.lossCountsByID[partitionID])
 	}
+	if status := request.GetStatus(); s.cluster.IsActive(format.SessionLeases) {
+		status.SessionId, status.SessionNumber, status.SubscriberPartitionId = round.leaseKey.SessionID, round.leaseKey.Number, s.leader.PartitionID
+	}
 	round.unansweredCount++
 	round.recordQuery(partitionID, s.leader.Loop.Now())
 	s.peers.CallPartition(partitionID, request, func(response *api.Response) {
 		round.recordAnswer(partitionID, response.Outcome)
+		if response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_UNDECIDED {
+			round.hasSubscription, round.needsSuccessor = true, round.needsSuccessor || !response.IsSubscribed
+		}
 		if round.unansweredCount--; !s.leader.IsFrozen() && r.Owner.IsPrepared() {
 			s.receiveStatus(r, round, response.Outcome)
 			if round.isBudgeted && !r.Owner.IsPrepared() {
@@ -169,10 +190,12 @@ func (s *Service) receiveStatus(r *Record, round *queryRound, outcome *api.Outco
 			r.mustAbortPendingCommit = r.mustAbortPendingCommit || round.isForcing && slices.ContainsFunc(r.Observers, isForcingClientQuery)
 		}
 		r.Observers = slices.DeleteFunc(r.Observers, func(call service.Call) bool {
-			if isForcingQuery(call) || !slices.Contains(round.observers, call) {
+			status := call.GetRequest().GetStatus()
+			maySubscribe := round.isForcing && status.GetSubscriberPartitionId() != 0 && !status.GetConflict()
+			if status.GetSettle() && !maySubscribe || !slices.Contains(round.observers, call) {
 				return false
 			}
-			call.Respond(&api.Response{Outcome: &api.Outcome{MayLackRecord: outcome.GetMayLackRecord()}})
+			call.Respond(s.NewUndecidedResponse(status, outcome.GetMayLackRecord()))
 			return true
 		})
 	}

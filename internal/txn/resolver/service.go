@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/records"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/util/pacing"
@@ -13,6 +14,7 @@ import (
 
 // Owner is the transaction that a Record belongs to.
 type Owner interface {
+	GetLeaseKey() lease.Key
 	// IsRecordProposed reports whether its commit or prepare record is proposed and not yet applied.
 	IsRecordProposed() bool
 	// IsPrepared reports whether its prepare record is applied, and no outcome is proposed.
@@ -57,8 +59,10 @@ func (r *Record) WasUndecidedAfter(instant time.Duration) bool { return r.undeci
 type Transactions interface {
 	// ListPrepared returns the records whose Owner is prepared.
 	ListPrepared() []*Record
-	// IsAbandoned reports whether the outcome of record, which has been prepared for age, should be forced.
-	IsAbandoned(record *Record, age time.Duration) bool
+	// FindPrepared returns the one of them with id, or nil.
+	FindPrepared(id api.TransactionID) *Record
+	// HasLostLease reports whether the session of record has been silent about it for api.LeaseTimeout.
+	HasLostLease(record *Record) bool
 	// LogOutcome ends a prepared transaction.
 	LogOutcome(record *Record, outcome *api.Outcome)
 	// ForceOutcomeOnLoop starts a forcing round for each prepared participant of id on this event loop, outside
@@ -84,7 +88,8 @@ type Service struct {
 	transactions Transactions
 	limits       *Limits
 
-	outages outageMonitor
+	outages       outageMonitor
+	subscriptions map[api.TransactionID]subscription
 	// absentIDs holds the partitions of the latest api.ResolveAbsent.
 	absentIDs []uint64
 }
@@ -99,6 +104,16 @@ func NewService(leader *service.Leadership, peers service.PartitionCaller, clust
 func (s *Service) ContinueAfterPrepare(r *Record) {
 	s.commitIfBothPrepared(r)
 	s.verifyAbortReport(r)
+}
+
+// HandleCall executes an api.RecordNotice or an api.ResolveAbsent.
+func (s *Service) HandleCall(call service.Call) {
+	if notice := call.GetRequest().GetRecordNotice(); notice != nil {
+		s.handleNotice(notice)
+		call.Respond(&api.Response{})
+	} else {
+		s.handleResolveAbsent(call)
+	}
 }
 
 // WoundPrepared forces the outcome of r, for which an older transaction waits.

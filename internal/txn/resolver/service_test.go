@@ -2,12 +2,12 @@ package resolver
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
@@ -34,7 +34,9 @@ func (f *fixture) IsPrepared() bool                           { return f.outcome
 func (f *fixture) IsAwaited() bool                            { return false }
 func (f *fixture) ResumeSnapshotWaiters()                     {}
 func (f *fixture) ListPrepared() []*Record                    { return []*Record{f.record} }
-func (f *fixture) IsAbandoned(*Record, time.Duration) bool    { return true }
+func (f *fixture) HasLostLease(*Record) bool                  { return false }
+func (f *fixture) GetLeaseKey() lease.Key                     { return lease.Key{} }
+func (f *fixture) FindPrepared(api.TransactionID) *Record     { return f.record }
 func (f *fixture) LogOutcome(_ *Record, outcome *api.Outcome) { f.outcome = outcome }
 func (f *fixture) ForceOutcomeOnLoop(api.TransactionID)       {}
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 )
 
 // Call is a client's request that awaits its response.
@@ -14,8 +13,6 @@ type Call interface {
 	GetArrivalTime() time.Duration
 	// GetClient describes the sender for an operator, or returns "".
 	GetClient() string
-	// GetInputLag returns the Meter of the sender's connection, or nil.
-	GetInputLag() *inputlag.Meter
 	// Respond sends response, or nothing if it is nil. Later calls are ignored.
 	Respond(response *api.Response)
 	// ReserveResult reports whether the client has room for a result of byteCount bytes,

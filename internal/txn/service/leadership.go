@@ -12,7 +12,7 @@ const (
 	// RetryInterval spaces the repetitions of wounds, resolution rounds and other waits.
 	RetryInterval = 100 * time.Millisecond
 	// AbandonedDelay is how long a transaction stays prepared before its outcome is
-	// forced without cause. It exceeds a failover with a client-side rebuild.
+	// forced although its lease may be valid. It exceeds a failover with a client-side rebuild.
 	AbandonedDelay = 2 * time.Second
 	// SweepInterval spaces the sweeps, which check the deadlines of all transactions.
 	SweepInterval = 500 * time.Millisecond

@@ -51,8 +51,6 @@ func formatRequest(request *api.Request) string {
 			line.addf("get(%s)", key)
 		}
 		line.addRange(body.Read.Range)
-	case *api.Request_KeepAlive:
-		line.addf("x%d", len(body.KeepAlive.TransactionIds))
 	}
 	return strings.Join(line, " ")
 }

@@ -1,8 +1,8 @@
 // Package platformtest provides a platform whose nodes follow a script. It must be
 // used inside synctest.Test, which makes its time virtual.
 //
-// Node N has the address "nN:1". GetRoutes is answered from a table; every other
-// request must match the next step of the script.
+// Node N has the address "nN:1". GetRoutes is answered from a table, and RenewLease is recorded.
+// Every other request must match the next step of the script.
 package platformtest
 
 import (
@@ -40,6 +40,12 @@ type Step struct {
 	Delay          time.Duration
 }
 
+// Renewal is a request that the node at Address has received.
+type Renewal struct {
+	Address string
+	*api.RenewLease
+}
+
 // Script implements platform.Platform and platform.Network. Its random numbers are
 // all 0, so backoff has no jitter and a random replica is the first.
 type Script struct {
@@ -52,6 +58,9 @@ type Script struct {
 	routes []*api.Route
 	// routeRequestCount counts the GetRoutes requests.
 	routeRequestCount int
+	renewals          []Renewal
+	// renewalDelays holds the delays of their responses, by address.
+	renewalDelays map[string]time.Duration
 	// fallback, if set, answers the requests after the last step.
 	fallback func(text string, request *api.Request) *api.Response
 }
@@ -112,6 +121,21 @@ func (s *Script) GetRouteRequestCount() int {
 	return s.routeRequestCount
 }
 
+// TakeRenewals returns the renewals since its last call.
+func (s *Script) TakeRenewals() (renewals []Renewal) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	renewals, s.renewals = s.renewals, nil
+	return renewals
+}
+
+// SetRenewalDelays delays the responses to renewals, by address.
+func (s *Script) SetRenewalDelays(delays map[string]time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.renewalDelays = delays
+}
+
 func (s *Script) GetMonotonicTime() time.Duration { return time.Since(s.startTime) }
 
 func (s *Script) GetRandom() uint64 { return 0 }
@@ -136,6 +160,10 @@ func (s *Script) takeStep(address string, request *api.Request) Step {
 	if query := request.GetGetRoutes(); query != nil {
 		s.routeRequestCount++
 		return Step{Response: s.answerRoutes(query), Delay: time.Microsecond}
+	}
+	if renewal := request.GetRenewLease(); renewal != nil {
+		s.renewals = append(s.renewals, Renewal{address, renewal})
+		return Step{Response: &api.Response{}, Delay: s.renewalDelays[address]}
 	}
 	text := strings.TrimSuffix(address, ":1") + " " + formatRequest(request)
 	switch {

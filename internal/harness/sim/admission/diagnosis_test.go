@@ -121,7 +121,7 @@ func TestDiagnosisNamesAbandonedHolderAtHeadOfChain(t *testing.T) {
 		report := requireFindings(s, diagnosis.AbandonedLockHolder)
 		finding, waiter, expectedClient := report.Findings[0], report.Details.Waiters[0], sim.FormatClientName(s.Control.ID)
 		s.Require(client.TransactionID(finding.Holder.Id) == abandoned.ID() && string(finding.Key) == string(sim.FirstKey), "the finding is %q, expected %s and key %q", finding.Summary, abandoned.ID(), sim.FirstKey)
-		// The new leader knows the client from its keep-alives, which are no activity.
+		// The new leader knows the client from its renewals, which are no activity.
 		s.Require(finding.Holder.Client == expectedClient && finding.Holder.IdleUs > 4e6, "the holder is %v, expected client %q and 4 s of idle time", finding.Holder, expectedClient)
 		s.Require(waiter.Client == expectedClient && len(waiter.AwaitedKey) == 1 && waiter.WaitUs > 4e6, "the first waiter is %v, expected its client, its key and a wait of 4 s", waiter)
 		s.Require(len(report.Details.Waiters) == diagnosisLimit, "the report has %d waiters, expected %d", len(report.Details.Waiters), diagnosisLimit)

@@ -77,12 +77,11 @@ func measureLockWaitAfterOutage(s *sim.Script, startOutage func() *sim.Filter) t
 	return measureLockWait(s)
 }
 
-// Expected to fail: the lock must expire during the outage, as it does without the switch.
-func TestKnownIssueOutageDuringSwitchDelaysIdleExpiry(t *testing.T) {
+func TestOutageDuringSwitchDelaysExpiryByAtMostOneLease(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
 		duration := measureLockWaitAfterOutage(s, func() *sim.Filter { return isolateNodesAfterSeal(s) })
-		s.ExpectKnownIssue(duration > api.IdleTimeout/2, duration)
+		s.Require(duration < sim.MaxRollbackDelay, "the put took %v, expected less than %v", duration, sim.MaxRollbackDelay)
 		controlDuration := measureLockWaitAfterOutage(s, func() *sim.Filter { return isolateNodes(s) })
 		s.Require(controlDuration < time.Second, "without a switch the put took %v, expected less than 1s", controlDuration)
 		t.Logf("the put took %v with the switch and %v without it", duration, controlDuration)

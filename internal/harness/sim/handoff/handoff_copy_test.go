@@ -82,10 +82,12 @@ func TestRenewalDuringSwitchReachesSuccessor(t *testing.T) {
 		sim.RunScript(t, sim.NewCopyConfig(), func(s *sim.Script) {
 			commitAll := s.OpenCopiedTransactions()
 			delayRenewals := s.Network.AddFilter(false, func(p *sim.Packet) bool {
-				if request, _ := p.Message.(*api.Request); request.GetKeepAlive() == nil {
+				if request, _ := p.Message.(*api.Request); request.GetRenewLease() == nil {
 					return false
 				}
-				s.StartTransfer(1, p.To%3+1)
+				if s.GetMachine(p.To).Process.Node.GetRoute(1).LeaderId == p.To {
+					s.StartTransfer(1, p.To%3+1)
+				}
 				s.Schedule(delay, p.Deliver)
 				return true
 			})

@@ -52,6 +52,8 @@ var plantedScenarios = []struct {
 	{"TestSplitOffRowsSeeds", runSplitOffRowsSeed, plantedSplitOffRowsBugs},
 	{"TestSupersededLearnerSeeds", runSupersededLearnerSeed, plantedPromotionBugs},
 	{"TestForgottenAcknowledgementSeeds", runForgottenAcknowledgementSeed, plantedRecoveryCountBugs},
+	{"TestSilentClientSeeds", runSilentClientSeed, plantedSilentClientBugs},
+	{"TestSlowClientSeeds", runSlowClientSeed, plantedSlowClientBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},
 	{"TestSnapshotOrderSeeds", runSnapshotOrderSeed, plantedCutBugs},
 }

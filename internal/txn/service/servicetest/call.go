@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/transport/inputlag"
 )
 
 // Call is a service.Call whose client has unlimited memory.
@@ -20,7 +19,6 @@ type Call struct {
 func (c *Call) GetRequest() *api.Request      { return c.Request }
 func (c *Call) GetArrivalTime() time.Duration { return c.ArrivalTime }
 func (c *Call) GetClient() string             { return "" }
-func (c *Call) GetInputLag() *inputlag.Meter  { return nil }
 
 func (c *Call) ReserveResult(byteCount int, _ func()) bool {
 	c.ReservedBytes = byteCount

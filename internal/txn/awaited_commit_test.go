@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
 // submitAbandonmentQuery sends the query of a participant that has been prepared for service.AbandonedDelay.
 func (t *testTransaction) submitAbandonmentQuery() *servicetest.Call {
-	return t.submit(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true, Prepared: true}}})
+	return t.submit(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: t.header.Id, Settle: true, Prepared: true, SessionId: t.header.SessionId}}})
 }
 
 func TestExecutingCommitIsAbortedOnlyForConflictOrClient(t *testing.T) {
@@ -72,22 +71,10 @@ func TestLargeCommitIsAbortedOnlyAfterLongLockWait(t *testing.T) {
 	}
 }
 
-func TestAbandonmentQueryDoesNotOvertakeQueuedCommit(t *testing.T) {
-	f := newFixture(t)
-	queued, orphaned := f.begin(), f.begin()
-	var commit *servicetest.Call
-	f.resources.Loop.Schedule(eventloop.ClassStarted, func() { commit = queued.submitCommit([]uint64{1, 2}, newPut("a", "1")) })
-	f.Now += service.AbandonedDelay
-	queued.submitAbandonmentQuery()
-	f.requireState(f.waitForResponse(orphaned.submitAbandonmentQuery()), aborted)
-	f.runTurnsUntil(func() bool { return commit != nil })
-	f.requireState(f.waitForResponse(commit), prepared)
-}
-
 func TestCommitInterruptedBySwitchIsAbortedOnlyIfNotResent(t *testing.T) {
-	for delay, expected := range map[time.Duration]api.TransactionState{service.AbandonedDelay / 2: prepared, service.AbandonedDelay: aborted} {
+	for delay, expected := range map[time.Duration]api.TransactionState{api.LeaseTimeout / 2: prepared, api.LeaseTimeout: aborted} {
 		f := newStepFixture(t)
-		txn := f.begin()
+		txn := f.beginInSession(1)
 		request := txn.startPayroll(1, 2).GetRequest()
 		f.switchLeader()
 		f.advanceTime(delay)
@@ -98,11 +85,10 @@ func TestCommitInterruptedBySwitchIsAbortedOnlyIfNotResent(t *testing.T) {
 
 func TestFrequentSwitchesDoNotRetainOrphanedTransaction(t *testing.T) {
 	f := newFixture(t)
-	txn := f.begin()
-	txn.header.TimeoutMs = uint32(time.Hour.Milliseconds())
+	txn := f.beginInSession(1)
 	txn.putRow("a", "1")
-	for range api.IdleTimeout/time.Second + 1 {
-		f.advanceTime(time.Second)
+	for range 3 {
+		f.advanceTime(api.LeaseTimeout / 3)
 		f.switchLeader()
 	}
 	f.requireAbort(f.waitForResponse(txn.submitAbandonmentQuery()), api.AbortCause_ABORT_CAUSE_SETTLED)
@@ -113,7 +99,7 @@ func (f *fixture) answerAsPendingParticipant() {
 	for range 3 * service.RetryInterval / time.Millisecond {
 		for _, query := range f.takeStatusQueries() {
 			outcome := &api.Outcome{}
-			if status := query.Request.GetStatus(); status.Settle && !isAbandonmentQuery(status) {
+			if status := query.Request.GetStatus(); status.Conflict {
 				outcome = api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_CONFLICT)
 			}
 			query.Answered(&api.Response{Outcome: outcome})
@@ -141,17 +127,4 @@ func TestAbandonmentRoundsDoNotSuppressWound(t *testing.T) {
 	older.putRow("a", "2")
 	f.answerAsPendingParticipant()
 	f.requireState(query, aborted)
-}
-
-// Expected to fail: planned switches must not delay the abort of a small commit whose client has crashed.
-func TestKnownIssueSwitchesDelayAbortOfOrphanedCommit(t *testing.T) {
-	f := newFixture(t)
-	txn := f.begin()
-	txn.header.TimeoutMs = uint32(time.Hour.Milliseconds())
-	txn.putRow("a", "1")
-	for range 3 * service.AbandonedDelay / time.Second {
-		f.advanceTime(time.Second)
-		f.switchLeader()
-	}
-	f.requireState(f.waitForResponse(txn.submitAbandonmentQuery()), api.TransactionState_TRANSACTION_STATE_UNDECIDED)
 }

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/env"
+)
+
+// maxChangedRouteCount bounds the response to a renewal. The next ones get the other routes.
+const maxChangedRouteCount = 32
+
+// renewLease answers with the changed routes, from which the client learns where else to renew.
+func (n *Node) renewLease(request *api.RenewLease, client env.Sender) *api.Response {
+	if err := request.Validate(); err != nil {
+		return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err)
+	}
+	var clientName string
+	if named, isNamed := client.(env.NamedSender); isNamed {
+		clientName = named.GetClientName()
+	}
+	n.leases.RenewLease(request, clientName, n.loop.ReadClock())
+	changed := &api.Routes{}
+	for index, partitionID := range request.PartitionIds {
+		if len(changed.Routes) < maxChangedRouteCount && n.directory.GetRoute(partitionID).GetPartition().GetGeneration() > request.Generations[index] {
+			routes := n.getRoutes(&api.GetRoutes{PartitionId: partitionID})
+			changed.Routes, changed.Nodes = append(changed.Routes, routes.Routes...), append(changed.Nodes, routes.Nodes...)
+		}
+	}
+	if len(changed.Routes) == 0 {
+		return &api.Response{}
+	}
+	return &api.Response{Routes: changed}
+}
