@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 )
@@ -28,7 +30,12 @@ func TestReplicaCountChangesUnderPayments(t *testing.T) {
 	for _, count := range []int{5, 3} {
 		_, err := c.admin.UpdatePolicy(c.ctx, func(policy *api.ClusterPolicy) { policy.ReplicaCount = uint32(count) })
 		c.requireSuccess(err)
-		c.waitForVoterCount(count, count)
+		c.waitUntil(fmt.Sprintf("the user partitions have %d voters", count), func() bool {
+			return !slices.ContainsFunc(c.listPartitions(), func(route *api.Route) bool {
+				return len(route.Partition.Voters) != count || len(route.Partition.Learners) > 0
+			})
+		})
+		require.Len(t, c.locatePartition(api.MetadataPartitionID).Partition.Voters, api.MaxVoterCount)
 		c.waitForPayments()
 	}
 }

@@ -55,5 +55,6 @@ uncommitted entry. The counts are the table that appends already carried; with f
 An interrupted recovery can leave a count on one voter that the next recovery, on another disk, omits. A replica
 that sees a higher count for itself recovers again, since the others would ignore it forever.
 
-Five metadata voters in a cluster with three replicas failed dozens of simulator scripts, whose health check expects
-three. `canMetadataExceedPolicy` is off until they cover it, so the metadata partition follows the policy.
+Five metadata voters in a cluster with three replicas first failed dozens of simulator scripts, whose health check
+expected three. With that check corrected, one script still failed: its split was refused during a promotion, for which a
+split now waits.

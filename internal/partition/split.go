@@ -43,6 +43,13 @@ func (l *leader) handleSplit(c *call, split *api.Split) {
 	case l.split != nil && bytes.Equal(l.split.split.Key, split.Key):
 		l.split.call.Respond(nil)
 		l.split.call = c
+	case l.isChangingMembership && l.worker.loop.Now() < c.arrivalTime+parkTimeout:
+		// A promotion or a demotion takes one replication round.
+		l.worker.loop.After(tickInterval, func() {
+			if l.replica.leader == l && !c.isAnswered {
+				l.handleSplit(c, split)
+			}
+		})
 	case !l.canChangeMembership() || l.switcher.IsActive():
 		refuseCall(c, "partition %d is changing its leader, range or replicas", l.replica.id)
 	default:

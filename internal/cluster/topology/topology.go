@@ -103,12 +103,8 @@ func (t Topology) GetMinPartitionCost(zones []string, voterCount int) int {
 	return t.GetPartitionCost(replicas, voterCount)
 }
 
-// canMetadataExceedPolicy lets the metadata partition survive two failures in a cluster with three replicas. It is off
-// until the fault tests on five nodes, which expect three metadata voters, cover it. See journal/five-replicas-model.md.
-const canMetadataExceedPolicy = false
-
 // GetMetadataVoterCount returns the number of voters of the metadata partition on nodes in zones, once
-// format.ClusterPolicy is active. With canMetadataExceedPolicy, it is five unless only three would survive the loss of any failure domain.
+// format.ClusterPolicy is active. It is five unless only three would survive the loss of any failure domain.
 func (t Topology) GetMetadataVoterCount(zones []string) int {
 	nodeCounts, capacity := map[int32]int{}, 0
 	for index, zone := range zones {
@@ -117,7 +113,7 @@ func (t Topology) GetMetadataVoterCount(zones []string) int {
 			capacity++
 		}
 	}
-	if canMetadataExceedPolicy && len(zones) >= api.MaxVoterCount && (capacity >= api.MaxVoterCount || len(nodeCounts) < minDomainCount) {
+	if len(zones) >= api.MaxVoterCount && (capacity >= api.MaxVoterCount || len(nodeCounts) < minDomainCount) {
 		return api.MaxVoterCount
 	}
 	return t.policy.GetVoterCount()

@@ -66,6 +66,7 @@ type Cluster struct {
 	// ReplicaCount is the number of voters of a healthy partition.
 	ReplicaCount   int
 	foundingPolicy *api.ClusterPolicy
+	hasControllers bool
 	// hasClones makes the processes order each other by a processepoch.Table, not by their true starts.
 	hasClones bool
 	// Control runs the scenario. Random faults spare its links.

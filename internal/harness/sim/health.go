@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/topology"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/partition"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/router"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -87,8 +89,8 @@ func (c *Cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
 	var leaders []*api.ReplicaStatus
 	for _, id := range slices.Sorted(maps.Keys(before)) {
 		leader := before[id].GetLeader()
-		if descriptor := leader.GetRoute().GetPartition(); len(descriptor.GetVoters()) != c.ReplicaCount || len(descriptor.Learners) > 0 {
-			return nil, fmt.Errorf("partition %d has no leader with exactly %d replicas, all voters:%s", id, c.ReplicaCount, before[id])
+		if descriptor := leader.GetRoute().GetPartition(); len(descriptor.GetVoters()) != c.getVoterCount(id) || len(descriptor.Learners) > 0 {
+			return nil, fmt.Errorf("partition %d has no leader with exactly %d replicas, all voters:%s", id, c.getVoterCount(id), before[id])
 		}
 		if len(leader.LaggingVoters) > 0 {
 			return nil, fmt.Errorf("partition %d has the lagging voters %v:%s", id, leader.LaggingVoters, before[id])
@@ -106,6 +108,24 @@ func (c *Cluster) listHealthyLeaders() ([]*api.ReplicaStatus, error) {
 		c.SleepFor(catchUpPollInterval)
 	}
 	return leaders, cmp.Or(err, checkCoverage(leaders))
+}
+
+// getVoterCount returns the number of voters of a healthy partition. Only a controller follows the
+// metadata partition's rule after the founding.
+func (c *Cluster) getVoterCount(partitionID uint64) int {
+	var zones []string
+	for index, m := range c.Machines {
+		if c.hasControllers && !m.IsDecommissioned || !c.hasControllers && index < len(m.Config.InitialNodes) {
+			zones = append(zones, m.Config.Node.Zone)
+		}
+		if !format.IsActive(format.ClusterPolicy, m.Config.GetFormats().Max) {
+			return c.ReplicaCount
+		}
+	}
+	if partitionID == api.MetadataPartitionID && topology.New(zones, nil).GetMetadataVoterCount(zones) == api.MaxVoterCount {
+		return api.MaxVoterCount
+	}
+	return c.ReplicaCount
 }
 
 // checkFollowers verifies that only the voters have a replica, and that they have

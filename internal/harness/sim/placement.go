@@ -20,6 +20,7 @@ import (
 // with its successor more than a real one does.
 func (m *Machine) StartController(settings placement.Settings) *Host {
 	h := m.AddHost()
+	m.hasControllers = true
 	h.Go(func() {
 		placement.RunController(h.Ctx, placement.ControllerConfig{
 			Settings: settings, NodeID: m.ID, Logger: m.newLogger(m.ID),

@@ -58,7 +58,7 @@ func (r *ScaleRun) StartFounders(nodeCount int) {
 	for index := range r.PartitionCount - 1 {
 		splitKeys = append(splitKeys, fmt.Appendf(nil, "account/%010d", index))
 	}
-	founding, err := node.PlanFounding(nodes, splitKeys, nil)
+	founding, err := node.PlanFounding(nodes, splitKeys, &api.ClusterPolicy{})
 	r.RequireSuccess("plan the founding", err)
 	identity := api.NewRandomID(r.Random.Uint64)
 	shared, replicas := directory.New(), make([]peerpb.DirectoryUpdate, nodeCount+1)

@@ -43,7 +43,7 @@ func TestKnownIssueSuggestedRecoveryIsRefusedDuringSecondOutage(t *testing.T) {
 		detail := s.GetReplicaStatus(1, 2).GetDetail()
 		s.Require(strings.Contains(detail, "--lost-nodes 1") && !strings.Contains(detail, "1,6"), "the status is %q, expected it to name only node 1", detail)
 		_, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{1})
-		s.ExpectKnownIssue(err != nil && strings.Contains(err.Error(), "nodes [6] do not answer"), err)
+		s.ExpectKnownIssue(err != nil && strings.Contains(err.Error(), "node 6 does not answer"), err)
 		s.GetMachine(1).StartProcess()
 		s.GetMachine(6).StartProcess()
 	})
