@@ -1,175 +1,182 @@
 /*
- * Specifies a design that the product does not implement yet: see journal/clean-stop-model.md.
+ * Three voters, any of which may stop cleanly and leave a receipt in the metadata partition, which is
+ * a set of linearizable registers here. See package cleanstop and journal/clean-stop-model.md.
  *
- * Three voters, of which node 0 stops cleanly up to MAX_STOPS times. Each stop sends a receipt to the metadata
- * partition, and that request stays deliverable forever. A start may ignore the metadata partition
- * and ask all voters. Any one node may restart on a copy of its disk from any earlier time.
+ * Node 0 may restart on a copy of its disk from any earlier time, and once its previous process keeps
+ * running beside the new one. Any process may fail to reach the metadata partition, or any peer.
  *
- * A log is one bit. As in recovery.pml, terms are not modelled. Only the recovery count of node 0
- * is modelled, and only the node with the old disk has a floor.
+ * Terms and logs are reduced to two conflicting values. A process joins a quorum for one only if
+ * neither its disk nor its floor has the other. A recovery's count is the epoch of its process.
  *
  * Macros named BUG_* plant one bug each.
  */
 #include "properties.pml"
 
-#define DURABILITY   1 /* no leader lacks the committed entry */
-#define AVAILABILITY 2 /* with a stored receipt and an intact disk, either peer suffices for the start */
+#define AGREEMENT 1 /* no two quorums choose different values */
 
-#define NOBODY 3
-#ifndef MAX_STOPS
-#define MAX_STOPS 1
+#ifndef MAX_STARTS
+#define MAX_STARTS 3
 #endif
-#define MAX_COUNT (3 - MAX_STOPS)
+#define CLONE 3 /* the slot of the previous process of node 0 */
 
-mtype = { RUNNING, STOPPED, STARTED, RECOVERING, CONSUMED };
+mtype = { RUNNING, STOPPED, RECOVERING };
 
 typedef Disk {
-	bit has_entry;
-	byte count;     /* the recovery count of node 0 */
-	byte receipt_id /* the last write of a clean stop, or 0 */
+	byte values;    /* one bit per value */
+	byte counts[3]; /* by node */
+	byte epoch      /* of the newest known process of node 0 */
 }
 
-Disk disk[3];
-Disk old_copy;               /* of faulty_node */
-Disk receipt[MAX_STOPS + 1]; /* by ID, which stands for the process epoch and a nonce */
-mtype phase[3] = RUNNING;
-byte replies[3];       /* one bit per node */
-byte used_receipt[3];  /* the receipt that replaced the reply of node 0 */
-byte stop_count;
-byte stored_id, consumed_id; /* the state of the metadata partition */
-byte faulty_node;
-bit floor;
-byte leader = NOBODY;
-bit counted[3];
-bit is_committed;
-bit is_cleanly_stopped; /* node 0 has done nothing since its stop; only for AVAILABILITY */
+typedef Receipt { bit is_valid; byte values; byte count }
 
+Disk disk[4];
+Disk old_copy;
+mtype phase[4] = RUNNING;
+byte epoch[4];
+byte replies[4];     /* one bit per node */
+bit is_refuted[4];   /* a reply has shown a later recovery than the disk */
+bit is_consumed[4];  /* the process has consumed a receipt that its disk matches */
+bit is_imported[4];  /* it has then read the registered processes */
+Receipt cached[4];   /* the receipt of cached_node, read after the start */
+byte cached_node[4];
+byte start_count, chosen;
+bit has_clone;
+
+byte registered[3]; /* the metadata partition */
+Receipt stored[3];
+
+#define get_node(slot) ((slot) == CLONE -> 0 : (slot))
 #define get_max(a, b) ((a) > (b) -> (a) : (b))
-#define other(n, k) ((n + 1 + k) % 3)
-#define can_vote(n, candidate) (phase[n] == RUNNING && disk[candidate].has_entry >= (disk[n].has_entry || n == faulty_node && floor))
-#define needs_reply(peer) (phase[n] == RECOVERING && !(replies[n] >> peer & 1))
-
-#ifdef BUG_CONSUMED_RECEIPT_ANSWERS
-#define can_read_receipt (stored_id > 0)
-#else
-#define can_read_receipt (stored_id > consumed_id)
-#endif
+#define is_admitted(a, b) (get_node(a) != 0 || epoch[a] >= disk[b].epoch)
+#define is_connected(a, b) (get_node(a) != get_node(b) && phase[b] != STOPPED && is_admitted(a, b) && is_admitted(b, a))
+#define lacks_only(node) ((replies[s] | 1 << n | 1 << (node)) == 7)
 
 #ifdef BUG_DISK_NOT_COMPARED
-#define can_consume_receipt (stored_id > consumed_id)
-#elif defined(BUG_RECEIPT_IGNORED)
-#define can_consume_receipt false
+#define matches_receipt true
 #else
-#define can_consume_receipt (stored_id > consumed_id && disk[0].receipt_id == stored_id)
+#define matches_receipt ((disk[s].values & stored[n].values) == stored[n].values && disk[s].counts[n] == stored[n].count)
 #endif
 
 #ifdef BUG_START_IGNORES_COUNT
-#define confirms_count(peer) true
+#define can_omit_voter is_imported[s]
 #else
-#define confirms_count(peer) (disk[peer].count <= disk[0].count)
+#define can_omit_voter (is_imported[s] && !is_refuted[s])
 #endif
 
 #ifdef BUG_PROBE_IGNORES_COUNT
-#define is_receipt_superseded false
+#define is_cache_current true
 #else
-#define is_receipt_superseded (used_receipt[n] > 0 && receipt[used_receipt[n]].count < disk[n].count)
+#define is_cache_current (disk[s].counts[cached_node[s]] <= cached[s].count)
 #endif
 
-#ifdef BUG_RECEIPT_BELOW_FLOOR
-#define can_write_receipt (phase[0] == RUNNING)
+#ifdef BUG_READER_NOT_REGISTERED
+#define can_read true
 #else
-#define can_write_receipt can_vote(0, 0)
+#define can_read (registered[n] == epoch[s])
 #endif
 
 inline copy_disk(target, source) {
-	target.has_entry = source.has_entry; target.count = source.count; target.receipt_id = source.receipt_id
+	target.values = source.values;
+	for (i : 0 .. 2) { target.counts[i] = source.counts[i] }
+	i = 0
 }
 
-inline set_leader(next) { leader = next; counted[0] = 0; counted[1] = 0; counted[2] = 0 }
-
-inline restart() {
-	phase[n] = (n == 0 -> STARTED : RECOVERING);
-	replies[n] = 0; used_receipt[n] = 0;
-	floor = floor && n != faulty_node;
-	if :: leader == n -> set_leader(NOBODY) :: else fi
+inline clear_recovery() {
+	replies[s] = 0; is_refuted[s] = 0; is_consumed[s] = 0; is_imported[s] = 0;
+	cached[s].is_valid = 0; cached[s].values = 0; cached[s].count = 0; cached_node[s] = 0
 }
 
-inline accept_reply(peer, source) {
-	replies[n] = replies[n] | 1 << peer;
-	floor = floor || n == faulty_node && source.has_entry;
-	disk[n].count = get_max(disk[n].count, source.count)
+inline start_process() {
+	start_count++; epoch[s]++; phase[s] = RECOVERING; clear_recovery();
+	/* An unused copy would only multiply the states. */
+	if :: start_count == MAX_STARTS -> old_copy.values = 0; old_copy.counts[0] = 0; old_copy.counts[1] = 0; old_copy.counts[2] = 0 :: else fi
 }
 
-inline ask_peer(peer_id) {
-	accept_reply(peer_id, disk[peer_id]);
-	if :: n == 0 -> disk[peer_id].count = disk[0].count :: else fi;
-	if :: leader == peer_id -> counted[n] = 0 :: else fi
+inline finish_recovery() { phase[s] = RUNNING; disk[s].counts[n] = epoch[s]; clear_recovery() }
+
+inline ask_peer(peer) {
+	d_step {
+		phase[s] == RECOVERING && is_connected(s, peer) && !(replies[s] >> get_node(peer) & 1) ->
+		replies[s] = replies[s] | 1 << get_node(peer);
+		is_refuted[s] = is_refuted[s] || disk[peer].counts[n] > disk[s].counts[n];
+		disk[s].values = disk[s].values | disk[peer].values;
+		for (i : 0 .. 2) { if :: i != n -> disk[s].counts[i] = get_max(disk[s].counts[i], disk[peer].counts[i]) :: else fi }
+		i = 0;
+		disk[peer].counts[n] = epoch[s];
+		if
+		:: n == 0 -> disk[peer].epoch = epoch[s]
+		:: else -> disk[s].epoch = get_max(disk[s].epoch, (get_node(peer) == 0 -> epoch[peer] : disk[peer].epoch))
+		fi
+	}
 }
 
-proctype node(byte n) {
+inline read_receipt(node) {
+	d_step {
+		phase[s] == RECOVERING && node != n && can_read && stored[node].is_valid && !cached[s].is_valid ->
+		cached[s].is_valid = 1; cached[s].values = stored[node].values; cached[s].count = stored[node].count; cached_node[s] = node
+	}
+}
+
+/* The values are symmetric, so the first quorum chooses 1. */
+inline choose_value(peer) {
+	d_step {
+		s < peer && phase[s] == RUNNING && phase[peer] == RUNNING && is_connected(s, peer) && (!chosen || !disk[s].values && !disk[peer].values) ->
+		check(AGREEMENT, !chosen);
+		chosen = 1; disk[s].values = 1; disk[peer].values = 1
+	}
+}
+
+proctype process(byte s) {
+	byte n = get_node(s);
+	byte i;
 end:
 	do
-	/* The restart of an intact peer only disables steps. */
-	:: d_step { n == 0 || n == faulty_node -> restart() }
-	:: d_step { n == faulty_node -> copy_disk(old_copy, disk[n]) }
-	:: d_step { n == faulty_node -> copy_disk(disk[n], old_copy); restart() }
+	:: d_step { s != CLONE && start_count < MAX_STARTS -> start_process() }
+	/* A copy from the middle of a recovery only knows more than the one from before it. */
+	:: d_step { s == 0 && start_count < MAX_STARTS && phase[0] != RECOVERING -> copy_disk(old_copy, disk[0]) }
+	:: d_step { s == 0 && start_count < MAX_STARTS -> copy_disk(disk[0], old_copy); start_process() }
 	:: d_step {
-		n == 0 && can_write_receipt && stop_count < MAX_STOPS ->
-		stop_count++;
-		disk[0].receipt_id = stop_count;
-		copy_disk(receipt[stop_count], disk[0]);
+		s == 0 && start_count < MAX_STARTS && !has_clone && phase[0] == RUNNING ->
+		has_clone = 1; copy_disk(disk[CLONE], disk[0]); epoch[CLONE] = epoch[0]; phase[CLONE] = RUNNING;
+		copy_disk(disk[0], old_copy); start_process()
+	}
+	/* The store is conditional on the registration, so a late request has no effect. */
+	:: d_step {
+		phase[s] == RUNNING && registered[n] == epoch[s] ->
+		stored[n].is_valid = 1; stored[n].values = disk[s].values; stored[n].count = disk[s].counts[n];
 #ifndef BUG_ACKNOWLEDGEMENT_AFTER_RECEIPT
-		restart(); phase[0] = STOPPED; is_cleanly_stopped = 1
+		phase[s] = STOPPED
 #endif
 	}
 	:: d_step {
-		phase[n] == STARTED && can_consume_receipt ->
+		phase[s] != STOPPED && registered[n] < epoch[s] ->
+		registered[n] = epoch[s]; is_consumed[s] = phase[s] == RECOVERING && stored[n].is_valid && matches_receipt;
 #ifndef BUG_RECEIPT_NOT_CONSUMED
-		consumed_id = stored_id;
+		stored[n].is_valid = 0; stored[n].values = 0; stored[n].count = 0
 #endif
-#ifdef BUG_CONSUMPTION_DELETES_RECORD
-		consumed_id = 0; stored_id = 0;
+	}
+	:: d_step {
+		is_consumed[s] && !is_imported[s] ->
+		is_imported[s] = 1;
+#ifndef BUG_PROCESSES_NOT_IMPORTED
+		if :: n != 0 -> disk[s].epoch = get_max(disk[s].epoch, registered[0]) :: else fi
 #endif
-		phase[0] = CONSUMED; disk[0].receipt_id = 0; is_cleanly_stopped = 0
 	}
-	:: d_step { phase[n] == CONSUMED && (confirms_count(1) || confirms_count(2)) -> phase[0] = RUNNING }
+	:: ask_peer(0) :: ask_peer(1) :: ask_peer(2) :: ask_peer(CLONE)
+	:: read_receipt(0) :: read_receipt(1) :: read_receipt(2)
+	:: d_step { phase[s] == RECOVERING && lacks_only(n) -> finish_recovery() }
+	:: d_step { phase[s] == RECOVERING && replies[s] && can_omit_voter -> finish_recovery() }
 	:: d_step {
-		n == 0 && n != faulty_node && is_cleanly_stopped && stored_id == stop_count ->
-		check(AVAILABILITY, can_consume_receipt && confirms_count(1) && confirms_count(2))
+		phase[s] == RECOVERING && cached[s].is_valid && lacks_only(cached_node[s]) && is_cache_current ->
+#ifndef BUG_RECEIPT_IS_NO_FLOOR
+		disk[s].values = disk[s].values | cached[s].values;
+#endif
+		finish_recovery()
 	}
-	/* The first round of a recovery without a receipt. */
-	:: d_step {
-		phase[n] == STARTED && disk[0].count < MAX_COUNT && disk[1].count < MAX_COUNT && disk[2].count < MAX_COUNT ->
-		disk[0].count = get_max(disk[0].count, get_max(disk[1].count, disk[2].count)) + 1;
-		phase[0] = RECOVERING; disk[0].receipt_id = 0; is_cleanly_stopped = 0
-	}
-	:: d_step { needs_reply(other(n, 0)) && phase[other(n, 0)] != STOPPED -> ask_peer(other(n, 0)) }
-	:: d_step { needs_reply(other(n, 1)) && phase[other(n, 1)] != STOPPED -> ask_peer(other(n, 1)) }
-	:: d_step { n != 0 && needs_reply(0) && can_read_receipt -> used_receipt[n] = stored_id; accept_reply(0, receipt[stored_id]) }
-	:: d_step {
-		phase[n] == RECOVERING && (replies[n] | 1 << n) == 7 && !is_receipt_superseded ->
-		phase[n] = RUNNING; replies[n] = 0; used_receipt[n] = 0
-	}
-	:: d_step {
-		can_vote(n, n) && (can_vote(other(n, 0), n) || can_vote(other(n, 1), n)) ->
-		check(DURABILITY, disk[n].has_entry || !is_committed);
-		set_leader(n)
-	}
-	:: d_step { leader == n -> disk[n].has_entry = 1 }
-	:: d_step { leader != NOBODY && leader != n && phase[n] == RUNNING -> disk[n].has_entry = disk[leader].has_entry; counted[n] = disk[n].has_entry }
-	:: d_step { leader == n && (counted[other(n, 0)] || counted[other(n, 1)]) -> is_committed = 1 }
+	:: choose_value(1) :: choose_value(2) :: choose_value(CLONE)
 	od
 }
 
-proctype store_receipt(byte id) {
-end:
-	do :: d_step { id <= stop_count && id > stored_id -> stored_id = id } od
-}
-
-/* Nodes 1 and 2 are symmetric. */
 init {
-	atomic {
-		if :: faulty_node = 0 :: faulty_node = 1 fi;
-		run node(0); run node(1); run node(2); run store_receipt(1); run store_receipt(2)
-	}
+	atomic { phase[CLONE] = STOPPED; run process(0); run process(1); run process(2); run process(CLONE) }
 }
