@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -59,4 +62,48 @@ func TestFiveVotersServeAfterCrashDuringUpgrade(t *testing.T) {
 	c.waitForVoterCount(3, 5)
 	c.requireSuccess(c.Restart(5))
 	c.waitForVoterCount(4, 5)
+}
+
+// The crash comes before the stopped node is demoted, so three of five voters remain.
+func TestFiveVotersServeAfterCrashRightAfterStop(t *testing.T) {
+	c := startFiveVoterCluster(t)
+	c.requireSuccess(c.Terminate(5))
+	c.requireSuccess(c.Kill(4))
+	c.requireSuccess(c.Restart(5))
+	c.waitForPayments()
+	c.waitForVoterCount(4, 5)
+}
+
+func TestThreeVotersServeAfterCrashDuringUpgrade(t *testing.T) {
+	c := startLoadedCluster(t, localcluster.Options{NodeCount: 5})
+	voterIDs := c.listPartitions()[0].Partition.Voters
+	c.requireSuccess(c.Terminate(voterIDs[0]))
+	c.waitUntil("the metadata partition demotes the stopped node", func() bool {
+		return len(c.locatePartition(api.MetadataPartitionID).Partition.Learners) == 1
+	})
+	c.requireSuccess(c.Kill(voterIDs[1]))
+	c.requireSuccess(c.Restart(voterIDs[0]))
+	c.waitForPayments()
+	for _, route := range c.listPartitions() {
+		c.locatePartition(route.Partition.Id)
+	}
+}
+
+func TestFiveVotersLoseNothingWithOldDiskBesideDeadNode(t *testing.T) {
+	c := startFiveVoterCluster(t)
+	c.waitForPayments()
+	c.requireSuccess(c.Kill(2))
+	dataDirectory, oldCopy := c.ListMembers()[1].DataDirectory, filepath.Join(t.TempDir(), "copy")
+	c.requireSuccess(os.CopyFS(oldCopy, os.DirFS(dataDirectory)))
+	c.requireSuccess(c.Restart(2))
+	c.waitForVoterCount(5, 5)
+	c.waitForPayments()
+	for id := range uint64(5) {
+		c.requireSuccess(c.Kill(id + 1))
+	}
+	c.requireSuccess(errors.Join(os.RemoveAll(dataDirectory), os.Rename(oldCopy, dataDirectory)))
+	for id := range uint64(4) {
+		c.requireSuccess(c.Restart(id + 1))
+	}
+	c.waitForPayments()
 }

@@ -36,7 +36,7 @@ byte epoch[4];
 byte replies[4];     /* one bit per node */
 bit is_refuted[4];   /* a reply has shown a later recovery than the disk */
 bit is_consumed[4];  /* the process has consumed a receipt that its disk matches */
-bit is_imported[4];  /* it has then read the registered processes */
+bit is_imported[4];  /* it has read the registered processes after its own registration */
 Receipt cached[4];   /* the receipt of cached_node, read after the start */
 byte cached_node[4];
 byte start_count, chosen;
@@ -58,9 +58,9 @@ Receipt stored[3];
 #endif
 
 #ifdef BUG_START_IGNORES_COUNT
-#define can_omit_voter is_imported[s]
+#define can_omit_voter (is_consumed[s] && is_imported[s])
 #else
-#define can_omit_voter (is_imported[s] && !is_refuted[s])
+#define can_omit_voter (is_consumed[s] && is_imported[s] && !is_refuted[s])
 #endif
 
 #ifdef BUG_PROBE_IGNORES_COUNT
@@ -71,8 +71,10 @@ Receipt stored[3];
 
 #ifdef BUG_READER_NOT_REGISTERED
 #define can_read true
-#else
+#elif defined(BUG_READER_SKIPS_IMPORT)
 #define can_read (registered[n] == epoch[s])
+#else
+#define can_read (registered[n] == epoch[s] && is_imported[s])
 #endif
 
 inline copy_disk(target, source) {
@@ -112,7 +114,7 @@ inline ask_peer(peer) {
 
 inline read_receipt(node) {
 	d_step {
-		phase[s] == RECOVERING && node != n && can_read && stored[node].is_valid && !cached[s].is_valid ->
+		phase[s] == RECOVERING && node != n && can_read && stored[node].is_valid && !cached[s].is_valid && !(replies[s] >> node & 1) ->
 		cached[s].is_valid = 1; cached[s].values = stored[node].values; cached[s].count = stored[node].count; cached_node[s] = node
 	}
 }
@@ -156,7 +158,7 @@ end:
 #endif
 	}
 	:: d_step {
-		is_consumed[s] && !is_imported[s] ->
+		phase[s] == RECOVERING && registered[n] == epoch[s] && !is_imported[s] ->
 		is_imported[s] = 1;
 #ifndef BUG_PROCESSES_NOT_IMPORTED
 		if :: n != 0 -> disk[s].epoch = get_max(disk[s].epoch, registered[0]) :: else fi

@@ -96,15 +96,27 @@ func (a *Admin) ReservePartitionIDs(ctx context.Context, lastID uint64) error {
 }
 
 func (a *Admin) readMetadata(ctx context.Context, key string) (*api.Value, error) {
-	response, err := a.callMetadata(ctx, &api.Request{Body: &api.Request_Read{Read: &api.Read{Keys: [][]byte{[]byte(key)}}}})
+	values, err := a.readMetadataKeys(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return values[0], nil
+}
+
+func (a *Admin) readMetadataKeys(ctx context.Context, keys ...string) ([]*api.Value, error) {
+	read := &api.Read{}
+	for _, key := range keys {
+		read.Keys = append(read.Keys, []byte(key))
+	}
+	response, err := a.callMetadata(ctx, &api.Request{Body: &api.Request_Read{Read: read}})
 	if err != nil {
 		return nil, err
 	}
 	values := response.GetResult().GetValues()
-	if len(values) != 1 {
-		return nil, fmt.Errorf("read of metadata key %q returned %d values, expected 1", key, len(values))
+	if len(values) != len(keys) {
+		return nil, fmt.Errorf("read of metadata keys %q returned %d values, expected %d", keys, len(values), len(keys))
 	}
-	return values[0], nil
+	return values, nil
 }
 
 // updateMetadata replaces a row by compare-and-swap.

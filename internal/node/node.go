@@ -69,6 +69,10 @@ type Node struct {
 	exclusion atomic.Pointer[error]
 	// isFenced keeps the node from receiving a replica while it is about to leave.
 	isFenced atomic.Bool
+	// isSilenced keeps the replicas from sending once their state is read for a stop receipt.
+	isSilenced atomic.Bool
+	// sharedView is view, for other goroutines.
+	sharedView atomic.Pointer[liveness.View]
 
 	// The remaining fields belong to the control loop.
 	detector        *liveness.Detector
@@ -244,6 +248,7 @@ func (n *Node) publishView() {
 		n.logViewChange(view)
 		// The gossip neighbours depend on the view.
 		n.view, n.monitoredVersions = view, [2]uint64{}
+		n.sharedView.Store(&view)
 		n.replicas.SetView(view)
 		n.completeEchoWaiters()
 	}

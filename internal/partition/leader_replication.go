@@ -160,6 +160,9 @@ func (l *leader) handleViewChange(previous liveness.View) {
 	l.visitFollowers(func(f *replication.Follower) {
 		if view[f.NodeID].IsReachable && view[f.NodeID] != previous[f.NodeID] {
 			f.RecordReturn(l.worker.loop.Now())
+			if previous[f.NodeID].IsDead && f.NodeID == l.findStoppedVoter() && !f.HasCaughtUp(l.replica.log) {
+				l.addLaggingVoter(f.NodeID)
+			}
 		}
 	})
 	l.SendHeartbeats()

@@ -30,7 +30,7 @@ type outbox struct {
 // peerFrame is the next frame to one node.
 type peerFrame struct {
 	consensus.FrameWriter
-	sender env.Sender
+	nodeID uint64
 }
 
 func newOutbox(network env.Network) *outbox {
@@ -60,7 +60,7 @@ func (o *outbox) sendToPeer(nodeID uint64, class env.Class, message *peerpb.Peer
 func (o *outbox) addToFrame(partitionID uint64, message *consensus.Message, envelope *peerpb.RaftMessage) {
 	frame := o.framesByNodeID[message.GetTo()]
 	if frame == nil {
-		frame = &peerFrame{sender: o.network.GetSender(message.GetTo(), env.ClassData)}
+		frame = &peerFrame{nodeID: message.GetTo()}
 		o.framesByNodeID[message.GetTo()] = frame
 	}
 	if frame.IsEmpty() {
@@ -74,7 +74,8 @@ func (o *outbox) addToFrame(partitionID uint64, message *consensus.Message, enve
 func (o *outbox) sendFrame(frame *peerFrame) {
 	if !frame.IsEmpty() {
 		o.frameBody.RaftFrame = frame.TakeFrame()
-		o.sendMessage(frame.sender, &o.frameMessage)
+		// The sender must not be kept: the network silences a node that has left, or is storing its stop receipt.
+		o.sendMessage(o.network.GetSender(frame.nodeID, env.ClassData), &o.frameMessage)
 	}
 }
 

@@ -52,6 +52,7 @@ type ReplicaStore struct {
 	snapshotSlots      *raftsnapshot.Slots
 	logStore           *logstore.Store
 	claims             *claims.Table
+	receipts           rejoin.Receipts
 	intactRanges       *rejoin.IntactRanges
 	recoveryLock       recoveryLock
 	// lossClocks is the last ListIncomplete with a clocks_id and clocks.

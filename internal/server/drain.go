@@ -32,6 +32,7 @@ func (s *Server) Drain() {
 		switch state := drain.PollState(elapsed); {
 		case state == node.DrainComplete:
 			s.logger.Info("drained", "duration", busyDuration)
+			s.storeReceipt()
 			return
 		case state == node.DrainTimedOut || state == node.DrainRunning && !hasSuccessor:
 			s.logger.Warn("drain is incomplete", "leader_count", s.node.GetLeaderCount(), "has_successor", hasSuccessor)

@@ -218,6 +218,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	go disk.reclaimSpace(s.node, store)
 	go s.renewOriginPeriodically()
 	go s.runController()
+	go s.runReceiptKeeper()
 	go s.runDiscovery()
 	go s.recordActivity()
 	return nil

@@ -59,9 +59,9 @@ func (n *Network) isSuperseded(remote Identity) bool {
 	return n.options.Epochs.IsSuperseded(remote.NodeID, remote.getProcess())
 }
 
-// importProcesses closes the connections of the processes that reply shows to be
+// ImportProcesses closes the connections of the processes that reply shows to be
 // superseded. The caller holds no peer's mutex.
-func (n *Network) importProcesses(reply *api.RecoveryReply) {
+func (n *Network) ImportProcesses(reply *api.RecoveryReply) {
 	for _, nodeID := range n.options.Epochs.ImportProcesses(reply) {
 		n.closeSupersededConnections(n.getPeer(nodeID))
 	}

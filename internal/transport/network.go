@@ -159,7 +159,7 @@ func (n *Network) Serve(conn *Conn) error {
 			relay.Source = &api.NodeProcess{NodeId: conn.remote.NodeID, Epoch: conn.remote.Epoch, Incarnation: conn.remote.Incarnation}
 		}
 		if reply := message.GetRecoveryReply(); reply != nil {
-			n.importProcesses(reply)
+			n.ImportProcesses(reply)
 		}
 		p.mutex.RLock()
 		isCurrent := p.inbound[conn.hello.Class] == conn

@@ -26,7 +26,7 @@ func (n *Network) deliverRelayedMessage(message *peerpb.PeerMessage) {
 		return
 	}
 	if reply := direct.GetRecoveryReply(); reply != nil {
-		n.importProcesses(reply)
+		n.ImportProcesses(reply)
 	}
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()

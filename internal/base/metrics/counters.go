@@ -59,6 +59,8 @@ const (
 	TakeoversUnplanned
 	Campaigns
 	Recoveries
+	// ReceiptRecoveries counts the Recoveries in which a stop receipt has replaced a reply.
+	ReceiptRecoveries
 	DiskRollbacksDetected
 	VotesWithheld
 	SnapshotsSent
@@ -127,6 +129,7 @@ var eventNames = [eventCount]string{
 	TakeoversPlanned:           "takeovers_planned",
 	TakeoversUnplanned:         "takeovers_unplanned",
 	Campaigns:                  "campaigns",
+	ReceiptRecoveries:          "receipt_recoveries",
 	Recoveries:                 "recoveries",
 	DiskRollbacksDetected:      "disk_rollbacks_detected",
 	VotesWithheld:              "votes_withheld",

@@ -38,6 +38,11 @@ func (p Process) isOlderThan(other Process) bool {
 	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Incarnation, other.Incarnation)) < 0
 }
 
+// IsOlder reports whether process precedes other, which is of the same node or nil.
+func IsOlder(process, other *api.NodeProcess) bool {
+	return Process{process.GetEpoch(), process.GetIncarnation()}.isOlderThan(Process{other.GetEpoch(), other.GetIncarnation()})
+}
+
 // Table holds the newest known process of each node, including the local one.
 type Table struct {
 	save func(content []byte) error

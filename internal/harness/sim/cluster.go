@@ -43,6 +43,8 @@ type ClusterConfig struct {
 	NetworkLatency time.Duration
 	DiskLatency    time.Duration
 	HasClones      bool
+	// KeepsReceipts runs a cleanstop.Keeper for each process.
+	KeepsReceipts bool
 	// CPUSlowdown is how many times slower than a real core the loops are. At 0, work takes no time.
 	CPUSlowdown int
 	// BulkLinkBytesPerSecond, if not 0, is the bandwidth of each link of env.ClassBulk.
@@ -67,6 +69,7 @@ type Cluster struct {
 	ReplicaCount   int
 	foundingPolicy *api.ClusterPolicy
 	hasControllers bool
+	keepsReceipts  bool
 	// hasClones makes the processes order each other by a processepoch.Table, not by their true starts.
 	hasClones bool
 	// Control runs the scenario. Random faults spare its links.
@@ -147,7 +150,7 @@ func (c *Cluster) StartNodes(config ClusterConfig) {
 
 // StartEmptyFounders boots nodes that wait for their founding.
 func (c *Cluster) StartEmptyFounders(config ClusterConfig) {
-	c.foundingPolicy = config.Policy
+	c.foundingPolicy, c.keepsReceipts = config.Policy, config.KeepsReceipts
 	c.writeTrace("configuration %+v", config)
 	c.hasClones = config.HasClones
 	c.Network.bulkBytesPerSecond = config.BulkLinkBytesPerSecond

@@ -22,7 +22,7 @@ var unplannedFaults = []Fault{
 	(*Injector).AddDiskLatency,
 	(*Injector).fillDisk,
 	(*Injector).WipeDisk,
-	(*Injector).rollBackDisk,
+	(*Injector).RollBackDisk,
 	(*Injector).JumpNodeClock,
 	(*Injector).jumpClientClock,
 	(*Injector).removeClient,
@@ -231,7 +231,7 @@ func (i *Injector) fillDisk(target *Machine) {
 
 func (i *Injector) WipeDisk(target *Machine) { i.damageDisk("wiped_disk", target, NewDiskImage()) }
 
-func (i *Injector) rollBackDisk(target *Machine) {
+func (i *Injector) RollBackDisk(target *Machine) {
 	i.writeTrace("the disk of n%d is copied", target.ID)
 	i.damageDisk("rolled_back_disk", target, target.Image.DrawCrashImage(i.Scheduler))
 }

@@ -95,7 +95,9 @@ func (m *Machine) StartProcess() {
 		m.ReportFailure("start node %d: %w", m.ID, err)
 		return
 	}
-	p.Node, m.Process = started, p
+	if p.Node, m.Process = started, p; m.keepsReceipts {
+		p.startReceiptKeeper()
+	}
 }
 
 // CrashProcess ends the node's process, if it is running.
@@ -110,6 +112,10 @@ func (m *Machine) CrashProcess(kind CrashKind) {
 func (m *Machine) endProcess(kind CrashKind) {
 	m.collectMetrics()
 	m.Process.HasExited = true
+	if h := m.Process.KeeperHost; h != nil {
+		h.Cancel()
+		h.WakeCancelledTasks()
+	}
 	m.Process, m.lastCrash = nil, kind
 	image := m.Image.DrawCrashImage(m.Scheduler)
 	m.Counters["fault_unsynced_record_loss"] += uint64(len(m.Image.records) - len(image.records))

@@ -46,6 +46,9 @@ type Process struct {
 	ViewCount int
 	// admission is nil without HasClones.
 	admission *admission
+	// KeeperHost is nil without KeepsReceipts.
+	KeeperHost    *Host
+	isTerminating bool
 }
 
 // runCallback runs callback now, after the current pause or, once the process

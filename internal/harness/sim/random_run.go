@@ -160,7 +160,7 @@ func (r *RandomRun) drawFaults() {
 	}
 	if r.StressesMembership {
 		r.Faults = slices.Concat(r.Faults, PlacementChanges, PlacementChanges,
-			[]Fault{(*Injector).KillNode, (*Injector).IsolateNode, (*Injector).WipeDisk, (*Injector).rollBackDisk, (*Injector).SwitchRepeatedly})
+			[]Fault{(*Injector).KillNode, (*Injector).IsolateNode, (*Injector).WipeDisk, (*Injector).RollBackDisk, (*Injector).SwitchRepeatedly})
 	}
 	drawProbability := func(probabilities ...float64) float64 {
 		if r.DrawBool(0.35) {

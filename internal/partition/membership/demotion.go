@@ -24,7 +24,7 @@ func (p *planner) planDemotion(reporterID uint64, report *peerpb.LivenessReport)
 
 // isDemotable reports whether the leader's own view calls for the demotion of voterID.
 func (p *planner) isDemotable(voterID uint64) bool {
-	if len(p.partition.Voters) <= minVoterCount || !p.view[voterID].IsDead && !p.mustSpareDisk(voterID) {
+	if len(p.partition.Voters) <= minVoterCount || voterID == p.progress.StoppedID || !p.view[voterID].IsDead && !p.mustSpareDisk(voterID) {
 		return false
 	}
 	// A demotion commits only on both remaining voters, even if this one returns meanwhile.

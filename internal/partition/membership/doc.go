@@ -25,7 +25,7 @@
 // all needed either way. The leader's own view cannot show that: its link may be cut, or the other
 // voters be gone too. It therefore proposes a demotion only when a remaining voter answers a
 // heartbeat, and finds the node dead as well. If that voter instead reaches all replicas for a
-// second, it becomes the leader.
+// second, it becomes the leader. A voter that has proved its clean stop (package cleanstop) is not demoted.
 //
 // The leader promotes the learner as soon as it answers again without having lost data, before it
 // has caught up. The other two voters still commit by themselves, and the third vote lets the

@@ -31,6 +31,8 @@ type Progress struct {
 	// AdditionIndex is at or above the last entry that added a replica. A lower applied index
 	// may be that of an earlier replica on the same node.
 	AdditionIndex uint64
+	// StoppedID is a voter whose receipt answers the recoveries of the others, or 0.
+	StoppedID uint64
 	// HasDiskShortage is set while the partition refuses writes for lack of space.
 	HasDiskShortage bool
 }

@@ -1,7 +1,7 @@
 // Package rejoin lets a replica return to its partition after a restart, although its disk may be
 // old, copied or empty.
 //
-// Each replica has a [Machine], and each event loop a [Service]. Only [IntactRanges] is safe for
+// Each replica has a [Machine], and each event loop a [Service]. Only [IntactRanges] and [Receipts] are safe for
 // concurrent use. The caller keeps the replica out of Raft until [Target.JoinGroup], and from
 // then on neither votes for nor campaigns with a log for which [Machine.IsBelowFloor] holds. A
 // machine only reports that a replica must be stopped or deleted; the caller does that.
@@ -16,6 +16,8 @@
 // follower. If a voter is unreachable, another replica's node forwards the probes and replies. A
 // sole voter asks witnesses instead: its learners and the nodes at its join addresses. All this is
 // safe only if the node's previous process is never heard again (package processepoch).
+//
+// With three voters, the receipt of a clean stop can replace one answer (package cleanstop).
 //
 // # Five voters
 //

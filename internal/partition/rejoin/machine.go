@@ -26,6 +26,7 @@ type Config struct {
 	Logger        *slog.Logger
 	Directory     *directory.Directory
 	IntactRanges  *IntactRanges
+	Receipts      *Receipts
 	GetRandom     func() uint64
 	GetView       func() liveness.View
 	// SendMessage must encode message on the loop, since that refers to the state of a log.

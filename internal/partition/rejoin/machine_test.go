@@ -70,7 +70,8 @@ func (p *testPartition) startReplica(nodeID, term, index uint64) *testReplica {
 	logs.OpenLog(partition.Id, &r.log, raftlog.Consumer{})
 	r.group = consensus.NewGroup(nodeID, partition.Id, &r.log, r.GetAppliedState)
 	r.machine = NewService(Config{
-		NodeID: nodeID, Loop: p.loop, Metrics: &metrics.Counters{}, Logger: slog.New(slog.DiscardHandler), Directory: directory.New(),
+		Receipts: &Receipts{},
+		NodeID:   nodeID, Loop: p.loop, Metrics: &metrics.Counters{}, Logger: slog.New(slog.DiscardHandler), Directory: directory.New(),
 		IntactRanges: LoadIntactRanges(engine.NewMemory(), claims.NewTable(nil)),
 		GetRandom:    func() uint64 { p.nonce++; return p.nonce },
 		GetView:      func() liveness.View { return nil },

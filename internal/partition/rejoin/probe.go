@@ -84,7 +84,7 @@ func (m *Machine) RecordReply(fromNodeID uint64, reply *api.RecoveryReply) (isRe
 func (m *Machine) ContinueAfterReply(reply *api.RecoveryReply, isNewer bool) {
 	if m.isRepeatingProbes() {
 		m.advanceRecovery()
-	} else if unanswered := m.listUnansweredVoters(); isNewer || len(reply.Pending) > 0 || len(unanswered) == 0 || m.hasQuorumWithout(unanswered) {
+	} else if unanswered := m.listUnansweredVoters(); isNewer || len(reply.Pending) > 0 || len(unanswered) == 0 || m.recovery.usesReceipt || m.hasQuorumWithout(unanswered) {
 		m.SendProbes()
 	}
 }

@@ -22,8 +22,8 @@ type recovery struct {
 	// lostVoters is set if the replies may all lack a committed entry. The voters are
 	// then asked again and again, since one may catch up or get its disk back.
 	lostVoters []uint64
-	// isOmissionBlocked is set if that holds only because one of five voters has not answered. The others
-	// are then asked again too, since one may catch up, or get its replica from a split.
+	// isOmissionBlocked is set if that holds only because one of five voters, or one beside a receipt, has not
+	// answered. The others are then asked again too, since one may catch up, or get its replica from a split.
 	isOmissionBlocked bool
 	// abandonedIDs are the nodes that an operator has declared permanently lost.
 	abandonedIDs []uint64
@@ -35,6 +35,10 @@ type recovery struct {
 	hasCount    bool
 	syncedCount uint64
 	tickCount   int
+	// initialState is that of the disk, and startReadID the last read of Receipts that had begun, at the start.
+	initialState *api.StoppedReplica
+	startReadID  uint64
+	usesReceipt  bool
 	// probeTime is when the last probe was sent.
 	probeTime time.Duration
 	// evidenceStartTime is when awaitEvidence began to wait, or 0.
@@ -48,6 +52,7 @@ type recovery struct {
 func (m *Machine) Start() {
 	m.recovery.replies = make(map[uint64]*api.RecoveryReply)
 	m.recovery.newest = m.target.GetDescriptor()
+	m.recovery.initialState, m.recovery.startReadID = m.describeState(), m.service.Receipts.lastReadID.Load()
 	m.SendProbes()
 	m.target.RequestTicks()
 }
@@ -137,6 +142,10 @@ func (m *Machine) advanceRecovery() (unanswered []uint64) {
 		// Its reply to the first round must not be the floor, which no other voter might reach.
 		delete(m.recovery.replies, unanswered[0])
 		unanswered = nil
+	} else if len(unanswered) == 1 && m.endRoundWithReceipt(unanswered[0]) {
+		unanswered = nil
+	} else if m.recovery.isOmissionBlocked {
+		return m.listQueriedNodes()
 	}
 	if _, unknownAddresses := m.listWitnesses(); len(unanswered) > 0 || len(unknownAddresses) > 0 {
 		return unanswered
@@ -201,7 +210,9 @@ func (m *Machine) finishRecovery() {
 		m.log.Term, m.log.Vote = highestTerm, m.service.NodeID
 		m.log.WriteRecord(nil)
 	}
-	m.service.Metrics.Increment(metrics.Recoveries)
+	if m.service.Metrics.Increment(metrics.Recoveries); m.recovery.usesReceipt {
+		m.service.Metrics.Increment(metrics.ReceiptRecoveries)
+	}
 	m.target.JoinGroup(m.listAnnouncements())
 }
 

@@ -29,3 +29,6 @@ const RaftFrames Feature = 4
 // SplitOffRows keeps a replica that has missed a split until the new partitions have answered a
 // peerpb.RangeQuery, and lets an unsafe recovery give them its rows.
 const SplitOffRows Feature = 4
+
+// StopReceipts keeps a cleanly stopped voter from being demoted, since all recoveries can read its receipt.
+const StopReceipts Feature = 4

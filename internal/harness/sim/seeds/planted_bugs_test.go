@@ -45,6 +45,7 @@ var plantedScenarios = []struct {
 	{"TestLossCountSeeds", runLossCountSeed, plantedLossCountBugs},
 	{"TestListedReaderSeeds", runListedReaderSeed, plantedListingBugs},
 	{"TestChangedStatementSeeds", runChangedStatementSeed, plantedStatementBugs},
+	{"TestReceiptSeeds", runReceiptSeed, plantedReceiptBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
+)
+
+// CanUseReceipts implements cleanstop.Node.
+func (n *Node) CanUseReceipts() bool {
+	metadata := n.directory.GetRoute(api.MetadataPartitionID).GetPartition()
+	return !n.isExcluded() && n.directory.IsActive(format.StopReceipts) && len(metadata.GetVoters())+len(metadata.GetLearners()) >= api.MaxVoterCount
+}
+
+// ListPeers implements cleanstop.Node.
+func (n *Node) ListPeers() (memberIDs, absentIDs []uint64) {
+	view := n.getSharedView()
+	for _, member := range n.directory.ListNodes() {
+		if member.Id == n.id {
+			continue
+		}
+		memberIDs = append(memberIDs, member.Id)
+		if peer, isMonitored := view[member.Id]; isMonitored && !peer.IsReachable {
+			absentIDs = append(absentIDs, member.Id)
+		}
+	}
+	return memberIDs, absentIDs
+}
+
+func (n *Node) getSharedView() liveness.View {
+	if view := n.sharedView.Load(); view != nil {
+		return *view
+	}
+	return nil
+}
+
+// StartReceiptRead implements cleanstop.Node.
+func (n *Node) StartReceiptRead() (readID uint64) { return n.replicas.StartReceiptRead() }
+
+// SetReceipts implements cleanstop.Node.
+func (n *Node) SetReceipts(readID uint64, receipts []*api.StopReceipt) {
+	n.replicas.SetReceipts(readID, receipts)
+}
+
+// SilenceReplicas implements cleanstop.Node.
+func (n *Node) SilenceReplicas(done func([]*api.StoppedReplica)) (isSilenced bool) {
+	// The node does not monitor a metadata voter with which it shares no partition.
+	view := n.getSharedView()
+	isAvailable := func(id uint64) bool {
+		peer, isMonitored := view[id]
+		return id != n.id && (peer.IsReachable || !isMonitored)
+	}
+	if n.GetLeaderCount() > 0 || !n.directory.GetRoute(api.MetadataPartitionID).GetPartition().HasQuorum(isAvailable) {
+		return false
+	}
+	n.isSilenced.Store(true)
+	n.replicas.CollectStoppedReplicas(done)
+	return true
+}
