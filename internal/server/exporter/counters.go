@@ -68,6 +68,7 @@ var counterFamilies = []counterFamily{
 	newCounter("campaigns_total", "Elections started.", "campaigns"),
 	newCounter("votes_withheld_total", "Votes refused because the replica's disk may be out of date.", "votes_withheld"),
 	newCounter("recoveries_total", "Replicas that completed the check of their disk after a restart.", "recoveries"),
+	newCounter("receipt_recoveries_total", "Recoveries in which the receipt of a clean stop replaced the answer of a voter.", "receipt_recoveries"),
 	newCounter("disk_rollbacks_detected_total", "Followers that returned with less of the log than they had acknowledged.", "disk_rollbacks_detected"),
 
 	newLabeledCounter("replica_snapshots_total", "Copies of a whole partition, for a replica that is new or far behind.", "direction",
