@@ -67,6 +67,7 @@ var permissions = map[protoreflect.Name]struct {
 		"read_changes.queries.start": useRangeStart, "read_changes.queries.end": useKey, "read_changes.queries.position.transaction_id": useUnchecked,
 	}},
 	"get_feeds": {readers, nil}, "update_feed": {}, "sync_feeds": {},
+	"backup_task": {},
 
 	"get_node_status": {readers, nil}, "list_transactions": {readers, nil},
 
