@@ -31,6 +31,8 @@ const (
 	// Fails if the cluster has a row that the backup lacks.
 	RestoreAction_RESTORE_ACTION_CHECK RestoreAction = 1
 	RestoreAction_RESTORE_ACTION_WRITE RestoreAction = 2
+	// RESTORE_ACTION_VERIFY without the replay, which only its row count needs.
+	RestoreAction_RESTORE_ACTION_READ_OBJECTS RestoreAction = 3
 )
 
 // Enum value maps for RestoreAction.
@@ -39,11 +41,13 @@ var (
 		0: "RESTORE_ACTION_VERIFY",
 		1: "RESTORE_ACTION_CHECK",
 		2: "RESTORE_ACTION_WRITE",
+		3: "RESTORE_ACTION_READ_OBJECTS",
 	}
 	RestoreAction_value = map[string]int32{
-		"RESTORE_ACTION_VERIFY": 0,
-		"RESTORE_ACTION_CHECK":  1,
-		"RESTORE_ACTION_WRITE":  2,
+		"RESTORE_ACTION_VERIFY":       0,
+		"RESTORE_ACTION_CHECK":        1,
+		"RESTORE_ACTION_WRITE":        2,
+		"RESTORE_ACTION_READ_OBJECTS": 3,
 	}
 )
 
@@ -1578,11 +1582,12 @@ const file_archive_proto_rawDesc = "" +
 	"\x0fprocessed_bytes\x18\x01 \x01(\x03R\x0eprocessedBytes\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x03R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\x03 \x01(\x03R\browBytes\x12(\n" +
-	"\x10start_time_bound\x18\x04 \x01(\x03R\x0estartTimeBound*^\n" +
+	"\x10start_time_bound\x18\x04 \x01(\x03R\x0estartTimeBound*\x7f\n" +
 	"\rRestoreAction\x12\x19\n" +
 	"\x15RESTORE_ACTION_VERIFY\x10\x00\x12\x18\n" +
 	"\x14RESTORE_ACTION_CHECK\x10\x01\x12\x18\n" +
-	"\x14RESTORE_ACTION_WRITE\x10\x02*\xa8\x01\n" +
+	"\x14RESTORE_ACTION_WRITE\x10\x02\x12\x1f\n" +
+	"\x1bRESTORE_ACTION_READ_OBJECTS\x10\x03*\xa8\x01\n" +
 	"\x0fBackupTaskPhase\x12\x1d\n" +
 	"\x19BACKUP_TASK_PHASE_UNKNOWN\x10\x00\x12\x1d\n" +
 	"\x19BACKUP_TASK_PHASE_RUNNING\x10\x01\x12\x1a\n" +

@@ -9,6 +9,8 @@ import (
 const (
 	// MaxFeedCount bounds the feeds of a cluster, which are part of each partition's state record.
 	MaxFeedCount = 64
+	// ArchiveFeedPrefix begins the names that are reserved for the feed of the archive.
+	ArchiveFeedPrefix = "handoffdb.archive."
 	// MaxChangeQueries bounds the queries of one ReadChanges.
 	MaxChangeQueries = 256
 	// MaxChangeBytes bounds the sum of their ChangeQuery.MaxBytes.

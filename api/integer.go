@@ -24,3 +24,10 @@ func ParseInteger(value []byte) (number int64, suffix []byte, ok bool) {
 func FormatInteger(number int64, suffix []byte) []byte {
 	return append(strconv.AppendInt(make([]byte, 0, maxIntegerBytes+len(suffix)), number, 10), suffix...)
 }
+
+// AddToInteger returns the value after an Add. It relies on the leader's check that value is absent or an
+// integer with room for delta.
+func AddToInteger(value []byte, delta int64) []byte {
+	number, suffix, _ := ParseInteger(value)
+	return FormatInteger(number+delta, suffix)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -74,6 +75,9 @@ func (c *Client) CreateFeed(ctx context.Context, config FeedConfig) (Feed, error
 	}
 	if err := requested.Validate(); err != nil {
 		return Feed{}, convertValidationError(err)
+	}
+	if strings.HasPrefix(config.Name, api.ArchiveFeedPrefix) {
+		return Feed{}, newInvalidError("feed name is %q, but the prefix %q is reserved", config.Name, api.ArchiveFeedPrefix)
 	}
 	feed, err := feedclient.CreateFeed(ctx, c.router, requested)
 	if err != nil {

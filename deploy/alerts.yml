@@ -132,3 +132,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The nodes run {{ $value }} different builds."
+      - alert: HandoffDBArchiveLags
+        expr: max(handoffdb_archive_lag_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A disaster would lose the last {{ $value | humanizeDuration }} of commits. `handoffdb backup archive status` names the cause."
+      - alert: HandoffDBBackupIsOld
+        expr: max(handoffdb_backup_age_seconds) > 2 * 86400 or absent(handoffdb_backup_age_seconds)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has had no full backup or base copy for two days.

@@ -2,81 +2,137 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup"
 )
 
-type backupAction func(context.Context, backup.Options) (*backup.Manifest, error)
+type backupAction func(context.Context, backup.Options) (backup.Summary, error)
 
 func init() {
-	command := &cobra.Command{Use: "backup", Short: "Copy a running cluster to a directory, and restore it"}
+	command := &cobra.Command{Use: "backup", Short: "Back up or continuously archive a running cluster, and restore it"}
 	addClientFlags(command)
 	command.AddCommand(
-		newBackupCommand("create", "Created", createBackup, "Write a consistent copy of all rows to an empty directory",
+		newBackupCommand("create DIRECTORY", "Created", &backup.Options{}, createBackup, "Write a consistent copy of all rows to an empty directory",
 			"It takes no locks, and includes every commit acknowledged before it began."),
-		newRestoreCommand(), newRestoreStatusCommand(), newAbandonCommand(),
-		newBackupCommand("verify", "Verified", backup.Verify, "Check that a backup is complete and undamaged", "It needs no cluster."),
+		newArchiveCommand(), newKeygenCommand(), newRestoreCommand(), newRestoreStatusCommand(), newAbandonCommand(),
+		newVerifyBackupCommand(),
 	)
 	rootCommand.AddCommand(command)
 }
 
-func newBackupCommand(name, pastTense string, action backupAction, summary, details string) *cobra.Command {
-	options := backup.Options{Progress: &backup.Progress{}}
+// timestampFlag is an RFC 3339 time, or 0.
+type timestampFlag int64
+
+func (f *timestampFlag) String() string { return "" }
+
+func (f *timestampFlag) Type() string { return "RFC3339" }
+
+func (f *timestampFlag) Set(value string) error {
+	timestamp, err := parseTimestamp(value)
+	*f = timestampFlag(timestamp)
+	return err
+}
+
+func addArchiveReadFlags(command *cobra.Command, options *backup.Options) *cobra.Command {
+	command.Flags().Var((*timestampFlag)(&options.Timestamp), "as-of", "instant of an archive (default: the latest restorable one)")
+	command.Flags().StringVar(&options.KeyPath, "key-file", "", "`file` with the secret key of an encrypted archive")
+	return command
+}
+
+func newBackupCommand(use, pastTense string, options *backup.Options, action backupAction, summary, details string) *cobra.Command {
 	command := &cobra.Command{
-		Use:   name + " DIRECTORY",
+		Use:   use,
 		Short: summary,
 		Long:  summary + ".\n" + details,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Directory = arguments[0]
+			options.Directory, options.Progress = arguments[0], &backup.Progress{}
 			startTime, stopReports := time.Now(), startProgressReports(command, options.Progress)
-			manifest, err := action(command.Context(), options)
+			summary, err := action(command.Context(), *options)
 			if stopReports(); err != nil {
 				return err
 			}
-			rowCount, byteCount := manifest.GetTotals()
-			seconds := time.Since(startTime).Seconds()
-			result := map[string]any{
-				"ok": true, "checksum": manifest.Checksum, "creation_time": manifest.CreationTime, "cluster_identity": manifest.ClusterIdentity,
-				"file_count": len(manifest.Files), "row_count": rowCount, "bytes": byteCount, "seconds": seconds,
-			}
-			return printResult(command, result, func(output io.Writer) {
-				fmt.Fprintf(output, "%s %s: %d rows as of %s, %.1f MB in %d files, in %.2f s.\n", pastTense, options.Directory,
-					rowCount, manifest.CreationTime.Format(time.RFC3339), float64(byteCount)/1e6, len(manifest.Files), seconds)
-			})
+			return printBackupSummary(command, pastTense+" "+options.Directory, summary, time.Since(startTime))
 		},
 	}
 	addParallelismFlag(command, &options.Parallelism)
 	return command
 }
 
-func createBackup(ctx context.Context, options backup.Options) (manifest *backup.Manifest, err error) {
+func printBackupSummary(command *cobra.Command, title string, summary backup.Summary, duration time.Duration) error {
+	result := map[string]any{
+		"ok": true, "checksum": summary.Checksum, "creation_time": summary.CreationTime, "cluster_identity": summary.ClusterIdentity,
+		"file_count": len(summary.Files), "row_count": summary.RowCount, "bytes": summary.ByteCount, "seconds": duration.Seconds(),
+	}
+	instant := summary.CreationTime.Format(time.RFC3339)
+	if summary.LastTimestamp != 0 {
+		instant = formatTimestamp(summary.CreationTime.UnixNano())
+		result["as_of"], result["base_timestamp"], result["restorable_timestamp"] = instant, formatTimestamp(summary.FirstTimestamp), formatTimestamp(summary.LastTimestamp)
+	}
+	return printResult(command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "%s: %d rows as of %s, %.1f MB in %d files, in %.2f s.\n", title,
+			summary.RowCount, instant, float64(summary.ByteCount)/1e6, len(summary.Files), duration.Seconds())
+		if summary.LastTimestamp != 0 {
+			fmt.Fprintf(output, "Its base copy restores any instant from %s to %s.\n", result["base_timestamp"], result["restorable_timestamp"])
+		}
+	})
+}
+
+func createBackup(ctx context.Context, options backup.Options) (summary backup.Summary, err error) {
 	err = runBulkAction(ctx, func(ctx context.Context, database *client.Client, cluster *admin.Admin) error {
-		manifest, err = backup.Create(ctx, database, cluster, options)
+		summary, err = backup.Create(ctx, database, cluster, options)
 		return err
 	})
-	return manifest, err
+	return summary, err
+}
+
+func newVerifyBackupCommand() *cobra.Command {
+	options := &backup.Options{}
+	return addArchiveReadFlags(newBackupCommand("verify DEST", "Verified", options, backup.Verify,
+		"Check that a backup or an archive is complete and undamaged", "It needs no cluster."), options)
 }
 
 func newRestoreCommand() *cobra.Command {
+	var command *cobra.Command
 	var keepsPartitions bool
-	restore := func(ctx context.Context, options backup.Options) (*backup.Manifest, error) {
-		cluster, err := connectWithinTimeout(ctx, admin.Connect)
-		if err != nil {
-			return nil, err
+	var bounds rangeFlags
+	var prefix string
+	restore := func(ctx context.Context, options backup.Options) (summary backup.Summary, err error) {
+		selection, copiesRange := &api.RangeCopy{}, command.Flags().Changed("to-prefix")
+		if selection.Start, selection.End, err = bounds.parseBounds(); err == nil {
+			selection.Prefix, err = parseKey(prefix)
 		}
-		defer cluster.Close()
-		return backup.Restore(ctx, cluster, !keepsPartitions, options)
+		if err != nil {
+			return summary, err
+		} else if !copiesRange && bounds != (rangeFlags{}) {
+			return summary, errors.New("--start and --end need --to-prefix")
+		}
+		err = runBulkAction(ctx, func(ctx context.Context, database *client.Client, cluster *admin.Admin) error {
+			if copiesRange {
+				summary, err = backup.CopyRange(ctx, backup.Connections{Cluster: cluster, Database: database}, selection, options)
+			} else {
+				summary, err = backup.Restore(ctx, cluster, !keepsPartitions, options)
+			}
+			return err
+		})
+		return summary, err
 	}
-	command := newBackupCommand("restore", "Restored", restore, "Verify a backup, and write it into an empty cluster",
-		"The cluster refuses applications until the restore is complete.\nAfter an interruption, run it again.")
+	options := &backup.Options{}
+	command = newBackupCommand("restore DEST", "Restored", options, restore, "Verify a backup or an archive, and write it into an empty cluster",
+		"The cluster refuses applications until the restore is complete. With --to-prefix, the rows\n"+
+			"from --start to --end are instead added to a live cluster. After an interruption, run it again.")
 	command.Flags().BoolVar(&keepsPartitions, "no-split", false, "do not split the cluster at the backup's split keys")
-	return command
+	command.Flags().BoolVar(&options.ReadsLocally, "local", false, "read an archive in this process, instead of on the nodes")
+	command.Flags().StringVar(&prefix, "to-prefix", "", "restore into a live cluster, with this `prefix` before each key")
+	bounds.register(command)
+	return addArchiveReadFlags(command, options)
 }

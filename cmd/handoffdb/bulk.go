@@ -79,7 +79,7 @@ func connectWithinTimeout[Connection any](ctx context.Context, connect func(cont
 	return connect(ctx, config)
 }
 
-// runBulkAction calls action without a timeout.
+// runBulkAction calls action as batch work, without a timeout.
 func runBulkAction(ctx context.Context, action func(context.Context, *client.Client, *admin.Admin) error) error {
 	// A closed output must fail the write instead, so that action releases its snapshots.
 	signal.Ignore(syscall.SIGPIPE)
@@ -93,5 +93,5 @@ func runBulkAction(ctx context.Context, action func(context.Context, *client.Cli
 		return err
 	}
 	defer database.Close()
-	return action(ctx, database, cluster)
+	return action(client.WithPriority(ctx, client.PriorityBatch), database, cluster)
 }

@@ -1,6 +1,7 @@
 package feedclient
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"errors"
@@ -44,7 +45,7 @@ func (r *Reader) fetchPages(ctx context.Context) error {
 	isPoll := now >= r.pollTime
 	if isPoll {
 		r.hasPolled = true
-		r.pollTime = now + min(max(time.Duration(len(r.sources))*pollIntervalPerSource, minPollInterval), maxPollInterval)
+		r.pollTime = now + cmp.Or(r.PollInterval, min(max(time.Duration(len(r.sources))*pollIntervalPerSource, minPollInterval), maxPollInterval))
 	}
 	batch := r.Router.NewBatch()
 	defer batch.Close()

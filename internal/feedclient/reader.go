@@ -46,6 +46,8 @@ type Config struct {
 	After, Until int64
 	// BufferBytes bounds the fetched changes that await their delivery.
 	BufferBytes int
+	// PollInterval, if not 0, replaces the default for the sources that have caught up.
+	PollInterval time.Duration
 }
 
 // Reader merges the change logs of a key range. It is not safe for concurrent use.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/security"
@@ -63,6 +65,9 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 	if c.caller.Role.CanAdminister() && isAudited(request) {
 		c.LeaveLoop()
 		name, body := getRequestBody(request)
+		if task := request.GetBackupTask(); task != nil {
+			body = omitKeys(task)
+		}
 		var parameters json.RawMessage
 		if body != nil && request.SizeVT() <= maxAuditedBodyBytes {
 			parameters, _ = protojson.MarshalOptions{UseProtoNames: true}.Marshal(body) // Invalid UTF-8 omits them too.
@@ -70,6 +75,13 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 		c.server.audit.RecordRequest(c.caller, c.limited.RemoteAddr().String(), name, "partition_id", request.PartitionId, "parameters", parameters)
 	}
 	return nil
+}
+
+func omitKeys(task *api.BackupTask) *api.BackupTask {
+	if task = proto.CloneOf(task); task.Spec.GetLocation() != nil {
+		task.Spec.Location.SecretKey, task.Spec.Location.PublicKey = "", ""
+	}
+	return task
 }
 
 // throttleDenials pauses the session's reader while its denials exceed maxDenialsPerSecond.
@@ -81,8 +93,15 @@ func (c *clientSession) throttleDenials() {
 }
 
 // isAudited reports whether request is administrative. Of a restore, only the fence and the lift
-// are: the steps between them hold rows, and their number grows with the backup.
+// are: the steps between them hold rows, and their number grows with the backup. Nor are the
+// polls of a backup task, or the progress of the archive.
 func isAudited(request *api.Request) bool {
+	if task := request.GetBackupTask(); task != nil {
+		return task.Spec != nil
+	}
+	if mutations := request.GetCommit().GetMutations(); request.PartitionId == api.MetadataPartitionID && len(mutations) == 1 {
+		return !bytes.HasPrefix(mutations[0].Key, []byte(admin.ArchiveProgressKey))
+	}
 	if requests.Describe(request).Access == requests.AccessAdminister {
 		return request.GetRestore().GetWrites() == nil && request.GetRestore().GetRead() == nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
+	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
@@ -101,7 +102,11 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadI
 		if unixSecond := request.GetGetNodeStatus().GetActivityAfter(); unixSecond != 0 {
 			sender = &activitySender{sender, s.activity.ListAfter(unixSecond)}
 		}
-		switch response := received.refusal; {
+		response := received.refusal
+		if response == nil && requests.Describe(request).Handler == requests.HandlerProcess {
+			response = &api.Response{BackupTaskState: s.backupTasks.HandleRequest(request.GetBackupTask())}
+		}
+		switch {
 		case !replays.AdmitRequest(request):
 		case response == nil:
 			s.node.HandleRequest(request, sender)

@@ -104,7 +104,7 @@ func writeCheckResult(writer http.ResponseWriter, err error) {
 }
 
 func (s *Server) getExporterState() (state exporter.State) {
-	state.Connections = s.limits.getConnectionStatistics()
+	state.Connections, state.Backups = s.limits.getConnectionStatistics(), s.archiver.GetStatus()
 	if s.credentials != nil {
 		state.CertificateExpiry = s.credentials.GetExpiry()
 	}

@@ -22,6 +22,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
@@ -84,6 +86,8 @@ type Server struct {
 	gatewayClient selfConnection[*client.Client]
 	consoleAdmin  selfConnection[*admin.Admin]
 	activity      metrics.ActivityLog
+	backupTasks   tasks.Host
+	archiver      archiver.Coordinator
 
 	// loopbackAddress is where the process reaches its own node.
 	loopbackAddress string
@@ -146,6 +150,9 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 		return nil, err
 	}
 	s.startAuditLog()
+	if err := s.prepareBackups(); err != nil {
+		return nil, err
+	}
 	// Listening first keeps an unusable address out of a new node's state.
 	if err := s.listen(listenAddress); err != nil {
 		return nil, err
@@ -219,6 +226,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	go s.renewOriginPeriodically()
 	go s.runController()
 	go s.runReceiptKeeper()
+	go s.archiver.Run()
 	go s.runDiscovery()
 	go s.recordActivity()
 	return nil

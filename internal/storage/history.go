@@ -111,7 +111,7 @@ func (c *undoCursor) readValue(prefix []byte, timestamp int64) (value *api.Value
 			value = record.Previous
 		} else if value != nil && record.Timestamp <= timestamp {
 			// Only increments are applied out of timestamp order.
-			value = &api.Value{Found: true, Value: addIncrement(value.Value, record.Delta)}
+			value = &api.Value{Found: true, Value: api.AddToInteger(value.Value, record.Delta)}
 		}
 	}
 	return value

@@ -206,7 +206,7 @@ func (r *Rows) writeRow(write *api.Mutation, timestamp int64) {
 	}
 	value, found := write.Value, write.Kind != api.MutationKind_MUTATION_KIND_DELETE
 	if isIncrement {
-		value = addIncrement(previous.Value, write.Delta)
+		value = api.AddToInteger(previous.Value, write.Delta)
 	}
 	rowKey := r.store.formatRowKey(r.table, write.Key)
 	if r.retained.recordWrite(write.Key, value, found); found {
@@ -214,13 +214,6 @@ func (r *Rows) writeRow(write *api.Mutation, timestamp int64) {
 	} else {
 		r.store.delete(rowKey)
 	}
-}
-
-// addIncrement relies on the leader's check that value is absent or an integer with
-// room for delta.
-func addIncrement(value []byte, delta int64) []byte {
-	number, suffix, _ := api.ParseInteger(value)
-	return api.FormatInteger(number+delta, suffix)
 }
 
 func (r *Rows) resolveIntentAtKey(key []byte) {

@@ -53,7 +53,7 @@ func (r *run) deleteRows(ctx context.Context) error {
 }
 
 func (r *run) deleteScannedRows(ctx context.Context) error {
-	writer := r.newBatchWriter(ctx, semaphore.NewWeighted(deleteParallelism))
+	writer := newBatchWriter(ctx, r.cluster, r.record.Generation, semaphore.NewWeighted(deleteParallelism))
 	for row, err := range r.cluster.ScanUnderFence(writer.ctx, r.record.Generation, nil, nil) {
 		if err == nil {
 			err = writer.addWrite(row, &api.RestoreWrite{Key: row.Key, IsDelete: true})

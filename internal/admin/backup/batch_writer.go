@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
 // maxBatchBytes ends a batch after the row that reaches it.
@@ -17,17 +18,19 @@ const maxBatchBytes = 512 << 10
 // batchWriter sends ascending writes in concurrent batches, each under one of permits.
 // All files share those, so one large file uses the whole parallelism.
 type batchWriter struct {
-	run     *run
-	permits *semaphore.Weighted
-	group   *errgroup.Group
+	cluster *admin.Admin
+	// generation is that of the run that owns the fences.
+	generation uint64
+	permits    *semaphore.Weighted
+	group      *errgroup.Group
 	// ctx ends when a batch fails.
 	ctx        context.Context
 	batch      []*api.RestoreWrite
 	batchBytes int
 }
 
-func (r *run) newBatchWriter(ctx context.Context, permits *semaphore.Weighted) *batchWriter {
-	w := &batchWriter{run: r, permits: permits}
+func newBatchWriter(ctx context.Context, cluster *admin.Admin, generation uint64, permits *semaphore.Weighted) *batchWriter {
+	w := &batchWriter{cluster: cluster, generation: generation, permits: permits}
 	w.group, w.ctx = errgroup.WithContext(ctx)
 	return w
 }
@@ -50,7 +53,7 @@ func (w *batchWriter) startBatch() error {
 	w.batch, w.batchBytes = nil, 0
 	w.group.Go(func() error {
 		defer w.permits.Release(1)
-		return w.run.cluster.WriteUnderFence(w.ctx, w.run.record.Generation, batch)
+		return w.cluster.WriteUnderFence(w.ctx, w.generation, batch)
 	})
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
 	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
 )
@@ -19,8 +20,24 @@ import (
 // whose process has died.
 const snapshotTimeout = 5 * time.Minute
 
+// noteTimeout bounds the wait for the metadata partition, which a backup does not need.
+const noteTimeout = 2 * time.Second
+
 // Create writes a snapshot of all rows to a directory that is absent or empty.
-func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, options Options) (*Manifest, error) {
+func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, options Options) (Summary, error) {
+	m, err := writeBackup(ctx, database, cluster, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	// The note only serves monitoring, and needs the admin role.
+	_ = cluster.WithMetadataTimeout(noteTimeout).RecordBackup(ctx, m.CreationTime.UnixNano())
+	return m.summarize(), nil
+}
+
+func writeBackup(ctx context.Context, database *client.Client, cluster *admin.Admin, options Options) (*Manifest, error) {
+	if objectstore.IsURL(options.Directory) {
+		return nil, errors.New(`a full backup needs a directory; use "handoffdb backup archive start" for a URL`)
+	}
 	// The routes only divide the work, so they may be stale.
 	routes, err := cluster.ListPartitions(ctx)
 	if err != nil {
@@ -45,7 +62,7 @@ func Create(ctx context.Context, database *client.Client, cluster *admin.Admin, 
 	if err := createEmptyDirectory(options.Directory); err != nil {
 		return nil, err
 	}
-	err = options.processFiles(ctx, "copying", m, func(ctx context.Context, index int) error {
+	err = options.processFiles(ctx, "copying", len(m.Files), options.Parallelism, func(ctx context.Context, index int) error {
 		rows := snapshot.Scan(ctx, m.Files[index].StartKey, m.getEndKey(index))
 		return writeRows(getDataPath(options.Directory, index), rows, &m.Files[index], options.Progress)
 	})

@@ -28,34 +28,49 @@ func writeRows(path string, rows iter.Seq2[client.Row, error], description *File
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := encodeRows(io.MultiWriter(file, progress), rows, description); err != nil {
+	startKey := description.StartKey
+	if *description, err = encodeRows(io.MultiWriter(file, progress), newRowReader(rows)); err != nil {
 		return err
 	}
+	description.StartKey = startKey
 	return file.Sync()
 }
 
-// encodeRows writes the content of a data file to destination, and fills in its description.
-func encodeRows(destination io.Writer, rows iter.Seq2[client.Row, error], description *File) error {
+// rowReader passes rows to visit, until either fails.
+type rowReader func(visit func(client.Row) error) error
+
+func newRowReader(rows iter.Seq2[client.Row, error]) rowReader {
+	return func(visit func(client.Row) error) error {
+		for row, err := range rows {
+			if err == nil {
+				err = visit(row)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// encodeRows writes the content of a data file to destination, and returns its description without a start key.
+func encodeRows(destination io.Writer, readRows rowReader) (description File, err error) {
 	digest := sha256.New()
 	output := bufio.NewWriterSize(io.MultiWriter(destination, digest), bufferBytes)
 	var encoded []byte
-	for row, err := range rows {
-		if err != nil {
-			return err
-		}
+	err = readRows(func(row client.Row) error {
 		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded[:0], uint64(len(row.Key))), uint64(len(row.Value)))
 		encoded = append(append(encoded, row.Key...), row.Value...)
-		if _, err := output.Write(encoded); err != nil {
-			return err
-		}
 		description.RowCount++
 		description.Bytes += int64(len(encoded))
-	}
-	if err := output.Flush(); err != nil {
+		_, err := output.Write(encoded)
 		return err
+	})
+	if err == nil {
+		err = output.Flush()
 	}
 	description.Checksum = fmt.Sprintf("%x", digest.Sum(nil))
-	return nil
+	return description, err
 }
 
 // readRows passes each row of the file at path to visit, which may keep it. Only a

@@ -1,8 +1,11 @@
-// Package backup copies a consistent snapshot of a cluster to a directory, and from
-// there into an empty cluster.
+// Package backup copies a consistent snapshot of a cluster to a directory, and restores
+// such a full backup, or an archive of package archiver.
 //
-// A backup is one data file per partition, the split keys, and a manifest with the
+// A full backup is one data file per partition, the split keys, and a manifest with the
 // checksums. The manifest is written last, so a directory without it is incomplete.
+//
+// A restore makes passes over the ranges of its source, each an api.RestoreStep. The command reads a
+// full backup itself, and gives each shard of an archive to a node. Every step may be repeated.
 // Memory use depends on the parallelism, not on the amount of data.
 package backup
 
@@ -17,6 +20,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
 )
 
@@ -29,7 +33,7 @@ const (
 )
 
 // ErrDamaged reports a backup whose files differ from what was written.
-var ErrDamaged = errors.New("backup is damaged")
+var ErrDamaged = archive.ErrDamaged
 
 // Manifest describes a complete backup.
 type Manifest struct {
@@ -56,14 +60,6 @@ type File struct {
 	RowCount int64  `json:"row_count"`
 	Bytes    int64  `json:"bytes"`
 	Checksum string `json:"sha256"`
-}
-
-// GetTotals returns the rows and bytes of all data files.
-func (m *Manifest) GetTotals() (rowCount, byteCount int64) {
-	for _, file := range m.Files {
-		rowCount, byteCount = rowCount+file.RowCount, byteCount+file.Bytes
-	}
-	return rowCount, byteCount
 }
 
 // listSourceTags returns SourceTags and the tag of the original cluster, if it has one.

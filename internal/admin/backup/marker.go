@@ -2,13 +2,11 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"iter"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
@@ -35,30 +33,11 @@ func (r *restoreRun) checkMarkedCluster(ctx context.Context, checksum []byte) er
 	return r.checkRowsAreInBackup(ctx)
 }
 
-// checkRowsAreInBackup returns errNotEmpty if the cluster has a row that the backup lacks.
+// checkRowsAreInBackup returns errNotEmpty if the cluster has a row that a full backup lacks.
 func (r *restoreRun) checkRowsAreInBackup(ctx context.Context) error {
-	m := r.manifest
-	return r.processFiles(ctx, "checking", m, func(ctx context.Context, index int) error {
-		getNext, stop := iter.Pull2(r.cluster.ScanUnderFence(ctx, r.record.GetGeneration(), m.Files[index].StartKey, m.getEndKey(index)))
-		defer stop()
-		getNextRow := func() (client.Row, bool, error) {
-			row, err, found := getNext()
-			if bytes.Equal(row.Key, markerKey) {
-				row, err, found = getNext()
-			}
-			return row, found, err
-		}
-		// Both are in key order, so a row that is not in the file stays unmatched.
-		unmatched, found, scanErr := getNextRow()
-		err := readRows(ctx, getDataPath(r.Directory, index), m.Files[index], r.Progress, func(row client.Row) error {
-			if bytes.Equal(row.Key, unmatched.Key) && bytes.Equal(row.Value, unmatched.Value) {
-				unmatched, found, scanErr = getNextRow()
-			}
-			return scanErr
-		})
-		if err = cmp.Or(scanErr, err); err != nil || !found {
-			return err
-		}
-		return fmt.Errorf("key %.64q was written during an incomplete restore and differs from the backup, %w", unmatched.Key, errNotEmpty)
-	})
+	_, err := r.executeStep(ctx, "checking", api.RestoreAction_RESTORE_ACTION_CHECK)
+	if foreign, isForeign := errors.AsType[*foreignRowError](err); isForeign {
+		return fmt.Errorf("key %.64q was written during an incomplete restore and differs from the backup, %w", foreign.key, errNotEmpty)
+	}
+	return err
 }

@@ -10,7 +10,14 @@ import (
 
 // Options are the settings of Create, Verify and Restore.
 type Options struct {
+	// Directory may also be the URL of an archive.
 	Directory string
+	// KeyPath names the key file of an encrypted archive.
+	KeyPath string
+	// Timestamp selects an instant of an archive. 0 is the latest.
+	Timestamp int64
+	// ReadsLocally makes this process read an archive, instead of the nodes.
+	ReadsLocally bool
 	// Parallelism is the number of files, and of commits, in progress at once, at least 1.
 	Parallelism int
 	// Progress must not be nil.
@@ -35,24 +42,26 @@ func (p *Progress) startPhase(name string, fileCount int) *phase {
 
 // Write counts data as processed.
 func (p *Progress) Write(data []byte) (int, error) {
-	p.phase.Load().doneBytes.Add(int64(len(data)))
+	p.addBytes(int64(len(data)))
 	return len(data), nil
 }
+
+func (p *Progress) addBytes(byteCount int64) { p.phase.Load().doneBytes.Add(byteCount) }
 
 func (p *Progress) String() string {
 	current := p.phase.Load()
 	if current == nil {
 		return "waiting for the cluster"
 	}
-	return fmt.Sprintf("%s: %d of %d files, %.1f MB", current.name, current.doneFileCount.Load(), current.fileCount, float64(current.doneBytes.Load())/1e6)
+	return fmt.Sprintf("%s: %d of %d parts, %.1f MB", current.name, current.doneFileCount.Load(), current.fileCount, float64(current.doneBytes.Load())/1e6)
 }
 
 // processFiles calls process for each file in parallel, until one call fails.
-func (o Options) processFiles(ctx context.Context, phaseName string, m *Manifest, process func(ctx context.Context, fileIndex int) error) error {
-	current := o.Progress.startPhase(phaseName, len(m.Files))
+func (o Options) processFiles(ctx context.Context, phaseName string, fileCount, parallelism int, process func(ctx context.Context, fileIndex int) error) error {
+	current := o.Progress.startPhase(phaseName, fileCount)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(o.Parallelism)
-	for index := range m.Files {
+	group.SetLimit(parallelism)
+	for index := range fileCount {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err

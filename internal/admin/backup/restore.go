@@ -4,50 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 )
 
 // errNotEmpty reports rows that a restore would overwrite or mix with its own.
 var errNotEmpty = errors.New("expected an empty cluster")
 
-// Verify reads a whole backup, and returns its manifest if it is intact.
-func Verify(ctx context.Context, options Options) (*Manifest, error) {
-	m, err := readManifest(options.Directory)
-	if err != nil {
-		return nil, err
-	}
-	return m, options.processFiles(ctx, "verifying", m, func(ctx context.Context, index int) error {
-		return readRows(ctx, getDataPath(options.Directory, index), m.Files[index], options.Progress, func(client.Row) error { return nil })
-	})
-}
-
 // Restore verifies a backup, writes its rows and reads them back, while the cluster
 // refuses applications. The cluster must be empty, or hold an interrupted restore of the
 // same backup. If shouldSplit, the backup's split keys are added to it.
-func Restore(ctx context.Context, cluster *admin.Admin, shouldSplit bool, options Options) (*Manifest, error) {
-	m, err := Verify(ctx, options)
-	if err != nil {
-		return nil, err
+func Restore(ctx context.Context, cluster *admin.Admin, shouldSplit bool, options Options) (_ Summary, err error) {
+	r := &restoreRun{run: run{cluster: cluster.WithMetadataTimeout(0)}, Options: options, shouldSplit: shouldSplit}
+	if r.source, err = openSource(ctx, Connections{Cluster: r.cluster}, options); err != nil {
+		return Summary{}, err
 	}
-	r := &restoreRun{run: run{cluster: cluster.WithMetadataTimeout(0)}, Options: options, manifest: m, shouldSplit: shouldSplit}
+	if r.summary, err = r.executeStep(ctx, "verifying", api.RestoreAction_RESTORE_ACTION_READ_OBJECTS); err != nil {
+		return Summary{}, err
+	}
+	r.manifest = r.summary.Manifest
 	if err := r.claimCluster(ctx); err != nil {
-		return nil, err
+		return Summary{}, err
 	}
 	switch err := r.executePhases(ctx); {
 	case err == nil:
-		return m, nil
+		return r.summary, nil
 	case errors.Is(err, errSuperseded), r.record.Phase == api.RestorePhase_RESTORE_PHASE_NONE:
-		return nil, err
+		return Summary{}, err
 	default:
-		return nil, fmt.Errorf(`restore is incomplete; run it again, or run "handoffdb backup abandon": %w`, err)
+		return Summary{}, fmt.Errorf(`restore is incomplete; run it again, or run "handoffdb backup abandon": %w`, err)
 	}
 }
 
@@ -55,8 +43,14 @@ func Restore(ctx context.Context, cluster *admin.Admin, shouldSplit bool, option
 type restoreRun struct {
 	run
 	Options
+	source      source
 	manifest    *Manifest
+	summary     Summary
 	shouldSplit bool
+}
+
+func (r *restoreRun) executeStep(ctx context.Context, phaseName string, action api.RestoreAction) (Summary, error) {
+	return r.source.executeStep(ctx, phaseName, &api.RestoreStep{Action: action, Generation: r.record.GetGeneration(), Parallelism: uint32(r.Parallelism)})
 }
 
 // claimCluster makes this run the owner of the restore record. It changes nothing in a
@@ -191,7 +185,7 @@ func (r *restoreRun) checkRangeEmpty(ctx context.Context, start, end []byte) err
 }
 
 // fillCluster returns nil once the fenced cluster has exactly the rows of the backup.
-func (r *restoreRun) fillCluster(ctx context.Context) error {
+func (r *restoreRun) fillCluster(ctx context.Context) (err error) {
 	m := r.manifest
 	if err := r.cluster.WriteUnderFence(ctx, r.record.Generation, []*api.RestoreWrite{{Key: markerKey, IsDelete: true}}); err != nil {
 		return err
@@ -201,34 +195,6 @@ func (r *restoreRun) fillCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	permits := semaphore.NewWeighted(int64(r.Parallelism))
-	return r.processFiles(ctx, "restoring", m, func(ctx context.Context, index int) error {
-		// An earlier run may have written the whole file.
-		if err := r.compareFile(ctx, index); !errors.Is(err, errDifferent) {
-			return err
-		}
-		writer := r.newBatchWriter(ctx, permits)
-		err := readRows(writer.ctx, getDataPath(r.Directory, index), m.Files[index], r.Progress, func(row client.Row) error {
-			return writer.addWrite(row, &api.RestoreWrite{Key: row.Key, Value: row.Value})
-		})
-		if err := writer.finishWrites(err); err != nil {
-			return err
-		}
-		return r.compareFile(ctx, index)
-	})
-}
-
-var errDifferent = errors.New("the cluster differs from the backup")
-
-// compareFile returns errDifferent unless the cluster's rows in the range of a data
-// file have that file's checksum.
-func (r *restoreRun) compareFile(ctx context.Context, index int) error {
-	expected := r.manifest.Files[index]
-	var actual File
-	rows := r.cluster.ScanUnderFence(ctx, r.record.Generation, expected.StartKey, r.manifest.getEndKey(index))
-	if err := encodeRows(io.Discard, rows, &actual); err != nil || actual.Checksum == expected.Checksum {
-		return err
-	}
-	return fmt.Errorf("%w: it has %d rows with checksum %s in the range of %s, expected %d with %s",
-		errDifferent, actual.RowCount, actual.Checksum, getDataPath(r.Directory, index), expected.RowCount, expected.Checksum)
+	r.summary, err = r.executeStep(ctx, "restoring", api.RestoreAction_RESTORE_ACTION_WRITE)
+	return err
 }

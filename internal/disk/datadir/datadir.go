@@ -20,12 +20,13 @@ import (
 )
 
 const (
-	lockFile       = "LOCK"
-	identityFile   = "identity.json"
-	foundingFile   = "founding-digest"
-	processesFile  = "processes.json"
-	logDirectory   = "wal"
-	stateDirectory = "state"
+	lockFile         = "LOCK"
+	identityFile     = "identity.json"
+	foundingFile     = "founding-digest"
+	processesFile    = "processes.json"
+	logDirectory     = "wal"
+	stateDirectory   = "state"
+	scratchDirectory = "scratch"
 
 	// lockTimeout lets the kernel finish removing a process that was just killed.
 	lockTimeout      = 2 * time.Second
@@ -76,6 +77,9 @@ func (d *Directory) GetLogPath() string { return filepath.Join(d.path, logDirect
 
 // GetStatePath returns the directory of the storage engine.
 func (d *Directory) GetStatePath() string { return filepath.Join(d.path, stateDirectory) }
+
+// GetScratchPath returns the directory for files that end with the process. It may not exist.
+func (d *Directory) GetScratchPath() string { return filepath.Join(d.path, scratchDirectory) }
 
 // LoadLogMarker returns the record of the log's end. The log and the engine each hold the other's
 // marker, so neither can be replaced by an older copy alone.

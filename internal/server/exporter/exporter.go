@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
@@ -60,6 +61,8 @@ type State struct {
 	Connections       Connections
 	// Storage is nil while the node starts.
 	Storage *Storage
+	// Backups is nil unless the node leads the metadata partition.
+	Backups *admin.BackupStatus
 }
 
 // Connections describes the clients' connections.
@@ -87,6 +90,9 @@ func (getState collector) Collect(output chan<- prometheus.Metric) {
 	collectConnections(output, state.Connections)
 	if !state.CertificateExpiry.IsZero() {
 		output <- newGauge(expiryGauge, state.CertificateExpiry.Unix())
+	}
+	if state.Backups != nil {
+		collectBackups(output, state.Backups)
 	}
 	if state.Storage != nil {
 		collectStorage(output, state.Storage)

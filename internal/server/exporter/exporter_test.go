@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
@@ -69,7 +70,8 @@ func TestAlertsUseExportedMetrics(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	output := scrapeMetrics(State{Status: &api.NodeStatus{}, CertificateExpiry: time.Now(), Storage: &Storage{}})
+	backups := &admin.BackupStatus{Record: &api.ArchiveRecord{IsRunning: true}, LastBackupTimestamp: 1}
+	output := scrapeMetrics(State{Status: &api.NodeStatus{}, CertificateExpiry: time.Now(), Storage: &Storage{}, Backups: backups})
 	for _, name := range regexp.MustCompile(`handoffdb_\w+({\w+="\w+"})?`).FindAllString(string(alerts), -1) {
 		if !strings.Contains(output, "\n"+name) {
 			t.Errorf("deploy/alerts.yml uses %s, which is not exported", name)

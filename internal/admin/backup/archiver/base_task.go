@@ -1,0 +1,79 @@
+package archiver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+)
+
+// snapshotTimeout is how long a partition retains overwritten rows for a task whose node has died.
+const snapshotTimeout = time.Minute
+
+// ExecuteBaseTask copies the remaining partitions of a shard, and writes its manifest.
+func ExecuteBaseTask(ctx context.Context, cluster *admin.Admin, database *client.Client, destination *archive.Archive, task *api.ArchiveBaseTask, report tasks.ReportFunc) error {
+	if err := writeGeneration(ctx, destination, task.Generation, task.Shard); err != nil {
+		return err
+	}
+	bounds := archive.GetShardBounds(task.Generation, task.Shard)
+	base := &api.BaseCopy{GenerationId: task.Generation.Id, Pieces: task.Copy.GetPieces(), NextKey: task.Copy.GetNextKey()}
+	if len(base.Pieces) == 0 {
+		base.NextKey = bounds.Start
+	}
+	for !base.IsComplete {
+		// The route only bounds the size of a piece, so it may be stale.
+		route, err := cluster.LocateKey(ctx, base.NextKey)
+		if err != nil {
+			return err
+		}
+		start, end := route.Partition.ClampRange(base.NextKey, bounds.End)
+		piece, err := writePiece(ctx, database, destination, task, start, end)
+		if err != nil {
+			return err
+		}
+		base.Pieces, base.NextKey, base.IsComplete = append(base.Pieces, piece), end, string(end) == string(bounds.End)
+		if base.IsComplete {
+			if err := destination.WriteManifest(ctx, task.Shard, base); err != nil {
+				return err
+			}
+		}
+		report(func(state *api.BackupTaskState) { state.Base = proto.CloneOf(base) })
+	}
+	return nil
+}
+
+func writePiece(ctx context.Context, database *client.Client, destination *archive.Archive, task *api.ArchiveBaseTask, start, end []byte) (*api.BasePiece, error) {
+	writer, err := destination.NewWriter()
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Close()
+	snapshot, err := database.OpenSnapshot(ctx, start, end, client.WithTimeout(snapshotTimeout), client.WithRenewal())
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	piece := &api.BasePiece{Start: start, Timestamp: snapshot.GetTimestamp()}
+	if piece.Timestamp < task.Generation.StartTimestamp {
+		// Only an unsafe recovery turns a clock back. The log task then fails too.
+		return nil, fmt.Errorf("snapshot at key %.64q has the timestamp %d, before the start of the log, %d", start, piece.Timestamp, task.Generation.StartTimestamp)
+	}
+	for row, err := range snapshot.Scan(ctx, start, end) {
+		if err == nil {
+			err = writer.AddRow(row.Key, row.Value)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	snapshot.Close()
+	piece.ObjectName = archive.NewPieceName(task.Generation.Id, task.Shard, piece.Timestamp)
+	return piece, writer.Commit(ctx, piece.ObjectName)
+}

@@ -1,0 +1,174 @@
+package archiver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/feedclient"
+)
+
+const (
+	statusPollInterval = 100 * time.Millisecond
+	probeParallelism   = 32
+)
+
+// Controller starts and stops the archive at one destination.
+type Controller struct {
+	Cluster  *admin.Admin
+	Location *api.ArchiveLocation
+	// ReportStatus gets each status while a method waits.
+	ReportStatus func(*admin.BackupStatus)
+}
+
+// Start makes the nodes write the archive, unless they already do. configure gets the record, whose
+// IsRunning tells which is the case.
+func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecord)) error {
+	// This fails before format version 4.
+	if _, err := feedclient.GetCatalog(ctx, c.Cluster.GetRouter(), ""); err != nil {
+		return err
+	}
+	location, record := &api.ArchiveLocation{Destination: c.Location.Destination, PublicKey: c.Location.PublicKey}, &api.ArchiveRecord{}
+	checkDestination := func() error {
+		if record.IsRunning && record.Location.Destination != location.Destination {
+			return fmt.Errorf("cluster already archives to %s; stop that first", record.Location.Destination)
+		}
+		return nil
+	}
+	for _, step := range []func() error{
+		func() error { return c.Cluster.ReadMessage(ctx, admin.ArchiveKey, record) },
+		checkDestination,
+		func() error { return archive.Initialize(ctx, location, c.Cluster.GetClusterIdentity()) },
+		func() error { return c.probeNodes(ctx, location) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return c.Cluster.UpdateMessage(ctx, admin.ArchiveKey, record, func() error {
+		if !record.IsRunning {
+			// The destination may have changed in any way since the stop.
+			record.Reset()
+			record.Location, record.FeedName, record.Previous = location, newFeedName(), &api.ShardProgress{CompleteTime: time.Now().UnixNano()}
+		}
+		configure(record)
+		record.IsRunning = true
+		return checkDestination()
+	})
+}
+
+// probeNodes checks that every reachable node can write to the destination.
+func (c *Controller) probeNodes(ctx context.Context, location *api.ArchiveLocation) error {
+	nodeIDs, err := tasks.ListNodeIDs(ctx, c.Cluster.GetRouter())
+	if err != nil {
+		return err
+	}
+	dispatcher := tasks.NewDispatcher(c.Cluster.GetRouter(), nodeTimeout)
+	spec := &api.BackupTaskSpec{Location: location, Kind: &api.BackupTaskSpec_Probe{Probe: true}}
+	var group errgroup.Group
+	group.SetLimit(probeParallelism)
+	for _, nodeID := range nodeIDs {
+		group.Go(func() error {
+			err := dispatcher.RunOnNode(ctx, nodeID, tasks.Task{ID: rand.Text(), NewSpec: func() *api.BackupTaskSpec { return spec }})
+			if err == nil || errors.Is(err, tasks.ErrUnreachable) {
+				return nil
+			} else if tasks.IsRefusal(err) {
+				return err
+			}
+			return fmt.Errorf("every node must be able to write to %s: %w", location.Destination, err)
+		})
+	}
+	return group.Wait()
+}
+
+// GetStatus fails if the cluster's latest archive has another destination.
+func (c *Controller) GetStatus(ctx context.Context) (*admin.BackupStatus, error) {
+	status, err := c.Cluster.GetBackupStatus(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case status.Record.Location == nil:
+		return nil, errors.New("cluster has no archive")
+	case status.Record.Location.Destination != c.Location.Destination:
+		return nil, fmt.Errorf("the cluster's archive is %s, not %s", status.Record.Location.Destination, c.Location.Destination)
+	}
+	return status, nil
+}
+
+func (c *Controller) waitForStatus(ctx context.Context, isExpected func(*admin.BackupStatus) bool) (*admin.BackupStatus, error) {
+	for {
+		status, err := c.GetStatus(ctx)
+		if err != nil || isExpected(status) {
+			return status, err
+		}
+		if c.ReportStatus(status); !status.Record.IsRunning {
+			return nil, errors.New("archive was stopped")
+		}
+		if err := c.Cluster.GetRouter().Sleep(ctx, statusPollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// WaitForBase returns once the latest base copy can be restored.
+func (c *Controller) WaitForBase(ctx context.Context) (*admin.BackupStatus, error) {
+	return c.waitForStatus(ctx, (*admin.BackupStatus).HasCurrentBase)
+}
+
+// StartBase starts a base copy, unless one is in progress.
+func (c *Controller) StartBase(ctx context.Context) error {
+	status, err := c.GetStatus(ctx)
+	if err != nil || !status.Record.IsRunning || !status.HasCurrentBase() {
+		return err
+	}
+	return startGeneration(ctx, c.Cluster, status)
+}
+
+// WaitForCommits returns once a restore includes every commit that was acknowledged before the call.
+func (c *Controller) WaitForCommits(ctx context.Context, database *client.Client) error {
+	snapshot, err := database.OpenSnapshot(ctx, nil, nil)
+	if err != nil {
+		return err
+	}
+	snapshot.Close()
+	_, err = c.waitForStatus(ctx, func(status *admin.BackupStatus) bool {
+		return status.GetRestorable().GetTimestamp() >= snapshot.GetTimestamp()
+	})
+	return err
+}
+
+// Stop ends the archive, and may be repeated. If marksEnd, it first records in the destination how far that reaches.
+func (c *Controller) Stop(ctx context.Context, marksEnd bool) error {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if marksEnd && status.Record.IsRunning && status.Record.Generation != nil {
+		destination, err := archive.Open(ctx, status.Record.Location, "")
+		if err == nil {
+			err = destination.WriteEnd(ctx, status.Record.Generation.Id, status.GetRestorable().Timestamp)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	record := &api.ArchiveRecord{}
+	return c.Cluster.UpdateMessage(ctx, admin.ArchiveKey, record, func() error {
+		if record.Location.GetDestination() == c.Location.Destination {
+			record.IsRunning, record.FeedName = false, ""
+		}
+		return nil
+	})
+}
+
+// DeleteFeed frees the changes of a stopped archive at once. The Coordinator does so within a minute.
+func (c *Controller) DeleteFeed(ctx context.Context) error { return deleteUnusedFeeds(ctx, c.Cluster) }

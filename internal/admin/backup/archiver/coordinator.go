@@ -1,0 +1,173 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+)
+
+const (
+	roundInterval = 500 * time.Millisecond
+	// maintenanceTimeout ends an attempt that waits for an unavailable partition.
+	maintenanceTimeout = 5 * time.Minute
+	// cleanupInterval bounds how long a stale Coordinator's feed remains.
+	cleanupInterval = time.Minute
+	// maxBaseCount bounds the record. Forgetting a base only postpones its deletion.
+	maxBaseCount = 1000
+)
+
+// Coordinator drives the archive while its node leads the metadata partition.
+type Coordinator struct {
+	IsActive   func() bool
+	GetCluster func(context.Context) (*admin.Admin, error)
+	Logger     *slog.Logger
+
+	status atomic.Pointer[admin.BackupStatus]
+	// supervisor is nil without a running generation.
+	supervisor *supervisor
+	// prunedID is the highest generation before which the supervisor has pruned.
+	prunedID        int64
+	isMaintaining   atomic.Bool
+	lastCleanupTime time.Time
+	warnings        rate.Sometimes
+}
+
+// GetStatus returns the latest stored status, or nil unless the Coordinator is active. It is safe for concurrent use.
+func (c *Coordinator) GetStatus() *admin.BackupStatus { return c.status.Load() }
+
+// Run never returns.
+func (c *Coordinator) Run() {
+	c.warnings.Interval = time.Minute
+	for range time.Tick(roundInterval) {
+		if !c.IsActive() {
+			c.status.Store(nil)
+			c.stopSupervisor(tasks.ErrSuspended)
+		} else if err := c.executeRound(context.Background()); err != nil && c.GetStatus() != nil && c.GetStatus().Record.IsRunning {
+			c.warnAboutFailure(err)
+		}
+	}
+}
+
+func (c *Coordinator) warnAboutFailure(err error) {
+	c.warnings.Do(func() { c.Logger.Warn("archive is delayed", "error", err) })
+}
+
+func (c *Coordinator) stopSupervisor(cause error) {
+	if c.supervisor != nil {
+		c.supervisor.stop(cause)
+	}
+	c.supervisor, c.prunedID = nil, 0
+}
+
+func (c *Coordinator) executeRound(ctx context.Context) error {
+	cluster, err := c.GetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := cluster.GetBackupStatus(ctx)
+	if err != nil {
+		return err
+	}
+	c.status.Store(status)
+	record := status.Record
+	if s := c.supervisor; s != nil && (!record.IsRunning || s.record.Generation.Id != record.Generation.GetId()) {
+		c.stopSupervisor(nil)
+	} else if s != nil && s.cluster != cluster {
+		c.stopSupervisor(tasks.ErrSuspended)
+	}
+	if record.Location != nil {
+		c.startMaintenance(cluster, status)
+	}
+	if !record.IsRunning || record.Generation == nil {
+		return nil
+	}
+	if c.supervisor == nil {
+		if c.supervisor, err = startSupervisor(ctx, cluster, c.Logger, status); err != nil {
+			return err
+		}
+	}
+	return c.storeProgress(ctx, cluster, *status)
+}
+
+// startMaintenance executes, in the background, the steps that need every partition.
+func (c *Coordinator) startMaintenance(cluster *admin.Admin, status *admin.BackupStatus) {
+	record := status.Record
+	isBaseDue := status.HasCurrentBase() && record.BaseInterval > 0 && time.Now().UnixNano()-status.GetLastBase().Timestamp >= record.BaseInterval
+	needsGeneration := record.IsRunning && (record.Generation == nil || isBaseDue)
+	if !needsGeneration && time.Since(c.lastCleanupTime) < cleanupInterval || c.isMaintaining.Swap(true) {
+		return
+	}
+	c.lastCleanupTime = time.Now()
+	go func() {
+		defer c.isMaintaining.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), maintenanceTimeout)
+		defer cancel()
+		err := deleteUnusedFeeds(ctx, cluster)
+		if needsGeneration {
+			err = errors.Join(err, startGeneration(ctx, cluster, status))
+		}
+		if err != nil {
+			c.warnAboutFailure(err)
+		}
+	}()
+}
+
+// storeProgress also takes the steps that follow from it.
+func (c *Coordinator) storeProgress(ctx context.Context, cluster *admin.Admin, status admin.BackupStatus) error {
+	var interruption error
+	status.Shards, interruption = c.supervisor.getProgress()
+	record := status.Record
+	if err := storeMessage(ctx, cluster, admin.ArchiveProgressKey, &api.ArchiveProgress{GenerationId: record.Generation.Id, Shards: status.Shards}); err != nil {
+		return err
+	}
+	if base := findCompleteBase(&status); base != nil && !status.HasCurrentBase() {
+		c.Logger.Info("base copy is complete", "destination", record.Location.Destination, "generation", base.GenerationId)
+		return errors.Join(cluster.RecordBackup(ctx, min(base.Timestamp, time.Now().UnixNano())), updateRecord(ctx, cluster, record, func(record *api.ArchiveRecord) {
+			record.Bases = append(record.Bases[max(findOldestNeededBase(record), len(record.Bases)-maxBaseCount, 0):], base)
+		}))
+	}
+	if interruption != nil {
+		c.Logger.Warn("archive has a gap, and starts a new base copy", "cause", interruption)
+		return replaceFeed(ctx, cluster, &status)
+	}
+	if index := findOldestNeededBase(record); index >= 0 && record.Bases[index].GenerationId > c.prunedID {
+		c.prunedID = record.Bases[index].GenerationId
+		c.supervisor.pruneGenerations(c.prunedID)
+	}
+	return nil
+}
+
+// findCompleteBase returns the base copy of the current generation if it can be restored, or nil.
+func findCompleteBase(status *admin.BackupStatus) *api.CompleteBase {
+	base := &api.CompleteBase{GenerationId: status.Record.Generation.Id, FeedId: status.Record.Generation.Feed.Id}
+	for _, shard := range status.Shards {
+		if shard.BaseTimestamp == 0 {
+			return nil
+		}
+		base.Timestamp = max(base.Timestamp, shard.BaseTimestamp)
+	}
+	if status.GetArchived().Timestamp < base.Timestamp {
+		return nil
+	}
+	return base
+}
+
+// findOldestNeededBase returns the index of the latest base copy that precedes the retained history, or -1.
+func findOldestNeededBase(record *api.ArchiveRecord) int {
+	limit := time.Now().UnixNano() - record.HistoryRetention
+	for index, base := range slices.Backward(record.Bases) {
+		if record.HistoryRetention > 0 && base.Timestamp <= limit {
+			return index
+		}
+	}
+	return -1
+}

@@ -1,0 +1,86 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/feedclient"
+	"github.com/handoffdb/handoffdb/internal/protocol/changes"
+)
+
+const (
+	// Each poll makes the idle partitions log an entry.
+	feedPollInterval = time.Second
+	// A log object ends at the first resolved timestamp after minObjectPeriod, or after maxObjectBytes.
+	minObjectPeriod = 1500 * time.Millisecond
+	maxObjectBytes  = 64 << 20
+	feedBufferBytes = 16 << 20
+)
+
+// ExecuteLogTask returns a tasks.RefusalError once the feed has lost changes.
+func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, task *api.ArchiveLogTask, report tasks.ReportFunc) error {
+	if err := writeGeneration(ctx, destination, task.Generation, task.Shard); err != nil {
+		return err
+	}
+	bounds := archive.GetShardBounds(task.Generation, task.Shard)
+	reader, err := feedclient.NewReader(ctx, feedclient.Config{
+		Platform: cluster.GetPlatform(), Router: cluster.GetRouter(), Feed: task.Generation.Feed, Start: bounds.Start, End: bounds.End,
+		After: task.Timestamp, Until: math.MaxInt64, BufferBytes: feedBufferBytes, PollInterval: feedPollInterval,
+	})
+	for span := (&api.LogSpan{GenerationId: task.Generation.Id, Shard: task.Shard, After: task.Timestamp}); err == nil; span.After = span.Until {
+		var progress *api.ShardProgress
+		if progress, err = writeLogObject(ctx, reader, destination, span); err == nil {
+			report(func(state *api.BackupTaskState) { state.Log = progress })
+		}
+	}
+	if errors.Is(err, feedclient.ErrExpired) || errors.Is(err, feedclient.ErrInterrupted) || errors.Is(err, feedclient.ErrNotFound) {
+		return tasks.NewRefusal(err)
+	}
+	return err
+}
+
+func writeGeneration(ctx context.Context, destination *archive.Archive, generation *api.ArchiveGeneration, shard uint32) error {
+	if generation.GetFeed() == nil || int(shard) >= len(generation.ShardStarts) {
+		return errors.New("task has no feed, or no shard of its generation")
+	}
+	return destination.WriteGeneration(ctx, generation)
+}
+
+// writeLogObject archives the changes above span.After, and sets span.Until.
+func writeLogObject(ctx context.Context, reader *feedclient.Reader, destination *archive.Archive, span *api.LogSpan) (*api.ShardProgress, error) {
+	writer, err := destination.NewWriter()
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Close()
+	var body []byte
+	for startTime := time.Now(); ; {
+		event, err := reader.ReadEvent(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if len(event.Changes) > 0 {
+			body = body[:0]
+			for index := range event.Changes {
+				body = changes.AppendChange(body, &event.Changes[index])
+			}
+			position := changes.Position{Timestamp: event.Timestamp, TransactionID: event.TransactionID}
+			if err := writer.AddRecord(&changes.Record{Position: position, Body: body}); err != nil {
+				return nil, err
+			}
+		} else if time.Since(startTime) >= minObjectPeriod || writer.ByteCount >= maxObjectBytes {
+			progress := &api.ShardProgress{Timestamp: event.Timestamp, CompleteTime: min(event.Timestamp, time.Now().UnixNano())}
+			// Clocks that are ahead of the wall time stand still without commits.
+			if span.Until = event.Timestamp; span.Until == span.After {
+				return progress, nil
+			}
+			return progress, writer.Commit(ctx, archive.GetLogName(span))
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package archiver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+)
+
+// nodeTimeout is the silence after which a node's shards move. It adds to the lag when a node fails.
+const nodeTimeout = 1500 * time.Millisecond
+
+// supervisor keeps the tasks of one generation running, and collects their progress.
+type supervisor struct {
+	cluster    *admin.Admin
+	logger     *slog.Logger
+	record     *api.ArchiveRecord
+	nodeIDs    []uint64
+	dispatcher *tasks.Dispatcher
+	// ctx is that of the tasks.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+
+	mutex  sync.Mutex
+	shards []*api.ShardProgress
+	// interruption is set once the feed has lost changes.
+	interruption error
+}
+
+func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Logger, status *admin.BackupStatus) (s *supervisor, err error) {
+	s = &supervisor{cluster: cluster, logger: logger, record: status.Record, dispatcher: tasks.NewDispatcher(cluster.GetRouter(), nodeTimeout)}
+	if s.nodeIDs, err = tasks.ListNodeIDs(ctx, cluster.GetRouter()); err != nil {
+		return nil, err
+	}
+	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	s.shards = cloneShards(status.Shards)
+	for shard, progress := range status.Shards {
+		go s.runLogTask(uint32(shard))
+		if progress.BaseTimestamp == 0 {
+			go s.runBaseTask(uint32(shard))
+		}
+	}
+	return s, nil
+}
+
+func cloneShards(shards []*api.ShardProgress) []*api.ShardProgress {
+	return proto.CloneOf(&api.ArchiveProgress{Shards: shards}).Shards
+}
+
+func (s *supervisor) getProgress() (shards []*api.ShardProgress, interruption error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return cloneShards(s.shards), s.interruption
+}
+
+func (s *supervisor) updateShard(shard uint32, update func(*api.ShardProgress)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(s.shards[shard])
+}
+
+// recordFailure logs only the first of consecutive failures.
+func (s *supervisor) recordFailure(shard uint32, lastError *string, err error) {
+	if *lastError == "" {
+		s.logger.Warn("archive task failed, and continues on another node", "shard", shard, "error", err)
+	}
+	*lastError = tasks.FormatError(err)
+}
+
+func (s *supervisor) runLogTask(shard uint32) {
+	err := s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
+		ID: fmt.Sprintf("log/%d/%d", s.record.Generation.Id, shard), Index: int(shard),
+		NewSpec: func() *api.BackupTaskSpec {
+			task := &api.ArchiveLogTask{Generation: s.record.Generation, Shard: shard}
+			s.updateShard(shard, func(progress *api.ShardProgress) { task.Timestamp = progress.Timestamp })
+			return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Log{Log: task}}
+		},
+		HandleState: func(state *api.BackupTaskState) {
+			s.updateShard(shard, func(progress *api.ShardProgress) {
+				if state.Log.GetTimestamp() >= progress.Timestamp {
+					progress.Timestamp, progress.CompleteTime, progress.LogError = state.Log.GetTimestamp(), state.Log.GetCompleteTime(), ""
+				}
+			})
+		},
+		HandleFailure: func(err error) bool {
+			s.updateShard(shard, func(progress *api.ShardProgress) { s.recordFailure(shard, &progress.LogError, err) })
+			return true
+		},
+	})
+	if tasks.IsRefusal(err) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.interruption = err
+	}
+}
+
+func (s *supervisor) runBaseTask(shard uint32) {
+	key, base := admin.GetBaseCopyKey(shard), &api.BaseCopy{}
+	if err := s.cluster.ReadMessage(s.ctx, key, base); err != nil || base.GenerationId != s.record.Generation.Id {
+		base.Reset()
+	}
+	// A refusal needs a malformed task, and shows as a base copy without progress.
+	_ = s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
+		ID: fmt.Sprintf("base/%d/%d", s.record.Generation.Id, shard), Index: int(shard),
+		NewSpec: func() *api.BackupTaskSpec {
+			task := &api.ArchiveBaseTask{Generation: s.record.Generation, Shard: shard, Copy: base}
+			return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Base{Base: task}}
+		},
+		HandleState: func(state *api.BackupTaskState) {
+			if state.Base == nil || proto.Equal(state.Base, base) {
+				return
+			}
+			base = state.Base
+			s.updateShard(shard, func(progress *api.ShardProgress) {
+				if progress.CopiedPieceCount, progress.BaseError = uint64(len(base.Pieces)), ""; base.IsComplete {
+					progress.BaseTimestamp = archive.GetBaseTimestamp(base)
+				}
+			})
+			if !base.IsComplete {
+				// Without it, the next Coordinator only repeats more pieces.
+				_ = storeMessage(s.ctx, s.cluster, key, base)
+			}
+		},
+		HandleFailure: func(err error) bool {
+			s.updateShard(shard, func(progress *api.ShardProgress) { s.recordFailure(shard, &progress.BaseError, err) })
+			return true
+		},
+	})
+}
+
+// pruneGenerations deletes those before generationID, in the background.
+func (s *supervisor) pruneGenerations(generationID int64) {
+	go func() {
+		err := s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
+			ID: fmt.Sprintf("prune/%d", generationID),
+			NewSpec: func() *api.BackupTaskSpec {
+				return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_PruneBefore{PruneBefore: generationID}}
+			},
+			HandleFailure: func(error) bool { return false },
+		})
+		if err != nil && s.ctx.Err() == nil {
+			s.logger.Warn("old generations stay in the archive until its next base copy", "error", err)
+		}
+	}()
+}
+
+func storeMessage(ctx context.Context, cluster *admin.Admin, key string, message proto.Message) error {
+	stored := message.ProtoReflect().New().Interface()
+	return cluster.UpdateMessage(ctx, key, stored, func() error {
+		proto.Reset(stored)
+		proto.Merge(stored, message)
+		return nil
+	})
+}

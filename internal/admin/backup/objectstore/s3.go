@@ -1,0 +1,163 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	s3Scheme        = "s3"
+	defaultEndpoint = "https://s3.amazonaws.com"
+	// maxAttempts is low, since a failed task continues on another node.
+	maxAttempts = 3
+	// An upload fails once it has taken baseUploadTimeout, and uploadTimeoutPerMebibyte for its size.
+	baseUploadTimeout        = 10 * time.Second
+	uploadTimeoutPerMebibyte = time.Second
+)
+
+// resolveS3URL adds the endpoint and the region of this process's environment.
+func resolveS3URL(destination string) (string, error) {
+	parsed, err := url.Parse(destination)
+	if err != nil || parsed.Host == "" || parsed.User != nil || parsed.Fragment != "" {
+		return "", errors.New("destination is malformed, expected s3://BUCKET/PREFIX, without credentials")
+	}
+	query, err := url.ParseQuery(parsed.RawQuery)
+	if err != nil {
+		return "", fmt.Errorf("destination: %w", err)
+	}
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return "", fmt.Errorf("destination has the parameter %.40q, expected only endpoint and region", name)
+		}
+	}
+	query.Set("endpoint", cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
+	if region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")); region != "" {
+		query.Set("region", region)
+	}
+	parsed.Path = strings.TrimSuffix(path.Clean("/"+parsed.Path), "/")
+	parsed.RawQuery = strings.NewReplacer("%3A", ":", "%2F", "/").Replace(query.Encode())
+	return parsed.String(), nil
+}
+
+type s3Store struct {
+	client                           *minio.Client
+	bucket, prefix, scratchDirectory string
+}
+
+func openS3(destination, scratchDirectory string) (Store, error) {
+	parsed, err := url.Parse(destination)
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := url.Parse(parsed.Query().Get("endpoint"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("endpoint is %.100q, expected https://HOST[:PORT] or http://HOST[:PORT]", parsed.Query().Get("endpoint"))
+	}
+	keyID, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if keyID == "" || secret == "" {
+		return nil, errors.New("the environment lacks AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY, which the command and every node need for S3")
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
+		Secure: endpoint.Scheme == "https", Region: parsed.Query().Get("region"), MaxRetries: maxAttempts,
+	})
+	return &s3Store{client, parsed.Host, parsed.Path, scratchDirectory}, err
+}
+
+func (s *s3Store) getKey(name string) string {
+	return strings.TrimPrefix(path.Join(s.prefix, name), "/")
+}
+
+func (s *s3Store) getDirectoryKey(directory string) string {
+	return strings.TrimPrefix(s.getKey(directory)+"/", "/")
+}
+
+func (s *s3Store) Initialize() error { return nil }
+
+func (s *s3Store) StartUpload() (Upload, error) {
+	file, err := os.CreateTemp(s.scratchDirectory, "upload")
+	if err != nil {
+		return nil, err
+	}
+	return s3Upload{file, s}, os.Remove(file.Name())
+}
+
+func (s *s3Store) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	content, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.getKey(name), minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return content, s.describeFailure("read", name, err)
+}
+
+func (s *s3Store) List(ctx context.Context, directory string) (names []string, err error) {
+	prefix := s.getDirectoryKey(directory)
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return nil, s.describeFailure("list", directory, object.Err)
+		}
+		if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	// A canceled listing ends without an error.
+	return names, ctx.Err()
+}
+
+func (s *s3Store) DeleteTree(ctx context.Context, directory string) error {
+	var listErr error
+	objects := func(yield func(minio.ObjectInfo) bool) {
+		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.getDirectoryKey(directory), Recursive: true}) {
+			if listErr = object.Err; listErr != nil || !yield(object) {
+				return
+			}
+		}
+	}
+	results, err := s.client.RemoveObjectsWithIter(ctx, s.bucket, objects, minio.RemoveObjectsOptions{})
+	if err == nil {
+		for result := range results {
+			err = cmp.Or(err, result.Err)
+		}
+	}
+	return s.describeFailure("delete", directory, cmp.Or(err, listErr, ctx.Err()))
+}
+
+func (s *s3Store) describeFailure(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s s3://%s/%s: %w", operation, s.bucket, s.getKey(name), err)
+}
+
+// s3Upload is buffered in an unlinked file, so that it needs little memory and can be sent again.
+type s3Upload struct {
+	*os.File
+	store *s3Store
+}
+
+func (u s3Upload) Commit(ctx context.Context, name string) error {
+	size, err := u.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, baseUploadTimeout+time.Duration(size>>20)*uploadTimeoutPerMebibyte)
+	defer cancel()
+	_, err = u.store.client.PutObject(ctx, u.store.bucket, u.store.getKey(name), io.NewSectionReader(u, 0, size), size, minio.PutObjectOptions{})
+	return u.store.describeFailure("write", name, err)
+}
+
+func (u s3Upload) Close() { _ = u.File.Close() }

@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
+)
+
+// source is a full backup, or an archive at one timestamp.
+type source interface {
+	executeStep(ctx context.Context, phaseName string, step *api.RestoreStep) (Summary, error)
+}
+
+// Summary describes what a command has written or read.
+type Summary struct {
+	// That of an archive has only the first key of each piece as its files.
+	*Manifest
+	RowCount, ByteCount int64
+	// An archive can restore the period from FirstTimestamp to LastTimestamp from this base copy. Both are 0 for a full backup.
+	FirstTimestamp, LastTimestamp int64
+}
+
+func (m *Manifest) summarize() Summary {
+	summary := Summary{Manifest: m}
+	for _, file := range m.Files {
+		summary.RowCount, summary.ByteCount = summary.RowCount+file.RowCount, summary.ByteCount+file.Bytes
+	}
+	return summary
+}
+
+func openSource(ctx context.Context, connections Connections, options Options) (source, error) {
+	if _, err := os.Stat(filepath.Join(options.Directory, archive.LabelName)); err == nil || objectstore.IsURL(options.Directory) {
+		return openArchiveSource(ctx, connections, options)
+	}
+	m, err := readManifest(options.Directory)
+	if err == nil && (options.Timestamp != 0 || options.KeyPath != "") {
+		err = fmt.Errorf("%s is a full backup, which has one instant and no encryption; --as-of and --key-file need an archive", options.Directory)
+	}
+	return &directorySource{connections, options, m}, err
+}
+
+// directorySource is a full backup, which this process reads.
+type directorySource struct {
+	Connections
+	Options
+	manifest *Manifest
+}
+
+func (s *directorySource) executeStep(ctx context.Context, phaseName string, step *api.RestoreStep) (Summary, error) {
+	m, executor := s.manifest, newStepExecutor(s.Connections, step)
+	err := s.processFiles(ctx, phaseName, len(m.Files), s.Parallelism, func(ctx context.Context, index int) error {
+		return executor.executeRange(ctx, rowRange{m.Files[index].StartKey, m.getEndKey(index), m.Files[index], func(ctx context.Context, visit func(client.Row) error) error {
+			return readRows(ctx, getDataPath(s.Directory, index), m.Files[index], s.Progress, visit)
+		}})
+	})
+	if step.RangeCopy != nil {
+		return Summary{Manifest: m, RowCount: executor.rowCount.Load(), ByteCount: executor.rowBytes.Load()}, err
+	}
+	return m.summarize(), err
+}
+
+// Verify reads a whole backup, or what a restore of an archive would read.
+func Verify(ctx context.Context, options Options) (Summary, error) {
+	opened, err := openSource(ctx, Connections{}, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	return opened.executeStep(ctx, "verifying", &api.RestoreStep{Parallelism: uint32(options.Parallelism)})
+}
+
+// CopyRange restores the selected rows into a live cluster, with transactions. Their new range may hold only
+// rows of an earlier call, so it overwrites nothing.
+func CopyRange(ctx context.Context, connections Connections, selection *api.RangeCopy, options Options) (Summary, error) {
+	if err := api.ValidateRange(selection.Start, selection.End); err != nil {
+		return Summary{}, err
+	}
+	opened, err := openSource(ctx, connections, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	// The check also reads, and so verifies, the backup.
+	step := &api.RestoreStep{Action: api.RestoreAction_RESTORE_ACTION_CHECK, RangeCopy: selection, Parallelism: uint32(options.Parallelism)}
+	if _, err := opened.executeStep(ctx, "checking", step); err != nil {
+		return Summary{}, fmt.Errorf("nothing was restored: %w", err)
+	}
+	step.Action = api.RestoreAction_RESTORE_ACTION_WRITE
+	summary, err := opened.executeStep(ctx, "restoring", step)
+	if err != nil && summary.LastTimestamp != 0 {
+		return Summary{}, fmt.Errorf("restore is incomplete; run it again with --as-of %s: %w", archive.FormatTimestamp(summary.CreationTime.UnixNano()), err)
+	} else if err != nil {
+		return Summary{}, fmt.Errorf("restore is incomplete; run it again: %w", err)
+	}
+	return summary, nil
+}

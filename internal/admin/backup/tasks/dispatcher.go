@@ -1,0 +1,162 @@
+package tasks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
+)
+
+const (
+	minPollInterval = 5 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
+	// retryDelay follows a failure that is not the first in a row.
+	retryDelay = 500 * time.Millisecond
+	// avoidancePeriod is how long other nodes are preferred to one that has failed.
+	avoidancePeriod = 30 * time.Second
+)
+
+// ErrUnreachable reports a node that does not answer, or has lost its task in a restart.
+var ErrUnreachable = errors.New("node is unreachable")
+
+// Task describes the work of a Dispatcher.
+type Task struct {
+	// ID lets another Dispatcher continue to poll the task.
+	ID string
+	// Index selects the first node, so that consecutive ones spread evenly.
+	Index int
+	// NewSpec is called for each attempt, and continues from the reported progress.
+	NewSpec func() *api.BackupTaskSpec
+	// HandleState, if not nil, gets the result of each poll.
+	HandleState func(*api.BackupTaskState)
+	// HandleFailure decides whether to make another attempt, unless the error is a RefusalError.
+	HandleFailure func(error) (shouldRetry bool)
+}
+
+// Dispatcher runs tasks on the nodes. It is safe for concurrent use.
+type Dispatcher struct {
+	router *router.Router
+	// callTimeout is the silence after which a task moves to another node.
+	callTimeout time.Duration
+
+	mutex        sync.Mutex
+	taskCounts   map[uint64]int
+	failureTimes map[uint64]time.Time
+}
+
+// NewDispatcher returns a Dispatcher for the cluster of routes.
+func NewDispatcher(routes *router.Router, callTimeout time.Duration) *Dispatcher {
+	return &Dispatcher{router: routes, callTimeout: callTimeout, taskCounts: map[uint64]int{}, failureTimes: map[uint64]time.Time{}}
+}
+
+// RunTask returns once task is done on one of nodeIDs. The end of ctx leaves it running, for up to its idle timeout.
+func (d *Dispatcher) RunTask(ctx context.Context, nodeIDs []uint64, task Task) error {
+	for attemptCount := 0; ; attemptCount++ {
+		nodeID := d.acquireNode(nodeIDs, task.Index, attemptCount == 0)
+		err := d.RunOnNode(ctx, nodeID, task)
+		d.releaseNode(nodeID, err != nil)
+		if err == nil || ctx.Err() != nil || IsRefusal(err) || !task.HandleFailure(err) {
+			return err
+		}
+		if attemptCount > 0 {
+			if err := d.router.Sleep(ctx, retryDelay); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// acquireNode prefers the node at index, and then the least busy one. It avoids those that have failed most recently.
+func (d *Dispatcher) acquireNode(nodeIDs []uint64, index int, isFirstAttempt bool) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	getPenalty := func(nodeID uint64) time.Duration {
+		if failureTime, hasFailed := d.failureTimes[nodeID]; hasFailed {
+			return max(avoidancePeriod-now.Sub(failureTime), 0)
+		}
+		return 0
+	}
+	nodeID := nodeIDs[index%len(nodeIDs)]
+	if !isFirstAttempt || getPenalty(nodeID) > 0 {
+		nodeID = slices.MinFunc(nodeIDs, func(a, b uint64) int {
+			return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), cmp.Compare(d.taskCounts[a], d.taskCounts[b]))
+		})
+	}
+	d.taskCounts[nodeID]++
+	return nodeID
+}
+
+func (d *Dispatcher) releaseNode(nodeID uint64, hasFailed bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.taskCounts[nodeID]--; hasFailed {
+		d.failureTimes[nodeID] = time.Now()
+	}
+}
+
+// ErrSuspended, as the cause of a context, leaves the task to another Dispatcher instead of ending it.
+var ErrSuspended = errors.New("another node continues the task")
+
+// RunOnNode makes one attempt.
+func (d *Dispatcher) RunOnNode(ctx context.Context, nodeID uint64, task Task) error {
+	request := &api.BackupTask{Id: task.ID, Spec: task.NewSpec()}
+	for interval := minPollInterval; ; interval = min(interval*5/4, maxPollInterval) {
+		state, err := d.callNode(ctx, nodeID, request)
+		if err == nil {
+			err = d.handleState(nodeID, task, state)
+		}
+		if err == nil && state.Phase == api.BackupTaskPhase_BACKUP_TASK_PHASE_RUNNING {
+			if request, err = (&api.BackupTask{Id: task.ID}), d.router.Sleep(ctx, interval); err == nil {
+				continue
+			}
+		}
+		if !errors.Is(err, ErrUnreachable) && !errors.Is(context.Cause(ctx), ErrSuspended) {
+			// Without an answer, the task expires.
+			_, _ = d.callNode(context.WithoutCancel(ctx), nodeID, &api.BackupTask{Id: task.ID, IsCanceled: true})
+		}
+		return err
+	}
+}
+
+func (d *Dispatcher) handleState(nodeID uint64, task Task, state *api.BackupTaskState) error {
+	if state.GetPhase() == api.BackupTaskPhase_BACKUP_TASK_PHASE_UNKNOWN {
+		return fmt.Errorf("%w: node %d has lost its task", ErrUnreachable, nodeID)
+	}
+	if task.HandleState != nil {
+		task.HandleState(state)
+	}
+	switch state.Phase {
+	case api.BackupTaskPhase_BACKUP_TASK_PHASE_REFUSED:
+		return NewRefusal(errors.New(state.Error))
+	case api.BackupTaskPhase_BACKUP_TASK_PHASE_FAILED:
+		return fmt.Errorf("node %d: %s", nodeID, state.Error)
+	}
+	return nil
+}
+
+func (d *Dispatcher) callNode(ctx context.Context, nodeID uint64, request *api.BackupTask) (*api.BackupTaskState, error) {
+	response, err := d.router.CallNode(ctx, nodeID, &api.Request{Body: &api.Request_BackupTask{BackupTask: request}}, d.callTimeout)
+	switch code := router.GetErrorCode(err); {
+	case err == nil || ctx.Err() != nil:
+		return response.GetBackupTaskState(), err
+	case code == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED || code == api.ErrorCode_ERROR_CODE_INVALID:
+		return nil, NewRefusal(err)
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+}
+
+// ListNodeIDs returns the members of the cluster in ascending order.
+func ListNodeIDs(ctx context.Context, routes *router.Router) (nodeIDs []uint64, err error) {
+	nodes, err := routes.ListNodes(ctx)
+	for _, node := range nodes {
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	return nodeIDs, err
+}

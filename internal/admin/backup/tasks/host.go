@@ -1,0 +1,121 @@
+// Package tasks runs the long steps of archives and restores on the nodes of a cluster.
+//
+// A Dispatcher starts a task on some node's Host, polls it, and starts it again elsewhere if that node fails.
+// A Host ends a task that nobody polls. Nothing excludes a second run of a task on a node that only seemed dead,
+// so every task must be safe to repeat and to run twice at once. That needs no lease, and no clock.
+package tasks
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+const (
+	// archiveIdleTimeout outlasts a failover of the metadata partition, whose next leader polls the same tasks.
+	archiveIdleTimeout = time.Minute
+	// restoreIdleTimeout frees the nodes soon after the command has died.
+	restoreIdleTimeout = 10 * time.Second
+)
+
+// RefusalError is a failure that no further attempt can avoid.
+type RefusalError struct{ error }
+
+// NewRefusal marks err as a RefusalError.
+func NewRefusal(err error) error { return RefusalError{err} }
+
+func (e RefusalError) Unwrap() error { return e.error }
+
+// IsRefusal reports whether err is a RefusalError.
+func IsRefusal(err error) bool { return errors.As(err, &RefusalError{}) }
+
+// ReportFunc lets update change the progress that polls return.
+type ReportFunc func(update func(*api.BackupTaskState))
+
+// Host executes the tasks of one node. It is safe for concurrent use.
+type Host struct {
+	Execute func(context.Context, *api.BackupTaskSpec, ReportFunc) error
+
+	mutex     sync.Mutex
+	tasksByID map[string]*task
+}
+
+type task struct {
+	state       *api.BackupTaskState
+	cancel      context.CancelFunc
+	idleTimer   *time.Timer
+	idleTimeout time.Duration
+}
+
+// HandleRequest does not block.
+func (h *Host) HandleRequest(request *api.BackupTask) *api.BackupTaskState {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current := h.tasksByID[request.GetId()]
+	switch {
+	case current != nil && request.IsCanceled:
+		h.removeTask(request.Id, current)
+	case current != nil:
+		current.idleTimer.Reset(current.idleTimeout)
+		return proto.CloneOf(current.state)
+	case request.GetSpec() != nil:
+		return proto.CloneOf(h.startTask(request.Id, request.Spec).state)
+	}
+	return &api.BackupTaskState{}
+}
+
+func (h *Host) removeTask(id string, removed *task) {
+	removed.cancel()
+	removed.idleTimer.Stop()
+	if h.tasksByID[id] == removed {
+		delete(h.tasksByID, id)
+	}
+}
+
+func (h *Host) startTask(id string, spec *api.BackupTaskSpec) *task {
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &task{state: &api.BackupTaskState{Phase: api.BackupTaskPhase_BACKUP_TASK_PHASE_RUNNING}, cancel: cancel, idleTimeout: archiveIdleTimeout}
+	if spec.GetRestore() != nil {
+		started.idleTimeout = restoreIdleTimeout
+	}
+	started.idleTimer = time.AfterFunc(started.idleTimeout, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.removeTask(id, started)
+	})
+	if h.tasksByID == nil {
+		h.tasksByID = map[string]*task{}
+	}
+	h.tasksByID[id] = started
+	report := func(update func(*api.BackupTaskState)) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		update(started.state)
+	}
+	go func() {
+		err := h.Execute(ctx, spec, report)
+		report(func(state *api.BackupTaskState) {
+			switch {
+			case err == nil:
+				state.Phase = api.BackupTaskPhase_BACKUP_TASK_PHASE_DONE
+			case IsRefusal(err):
+				state.Phase, state.Error = api.BackupTaskPhase_BACKUP_TASK_PHASE_REFUSED, FormatError(err)
+			default:
+				state.Phase, state.Error = api.BackupTaskPhase_BACKUP_TASK_PHASE_FAILED, FormatError(err)
+			}
+		})
+	}()
+	return started
+}
+
+// FormatError returns a short text that is valid in a protobuf string.
+func FormatError(err error) string {
+	const maxCharacterCount = 500
+	characters := []rune(err.Error())
+	return string(characters[:min(len(characters), maxCharacterCount)])
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin/backup"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
+)
+
+// prepareBackups precedes the first request. It deletes the temporary files of the previous process.
+func (s *Server) prepareBackups() error {
+	s.backupTasks.Execute = s.executeBackupTask
+	s.archiver.GetCluster, s.archiver.Logger = s.consoleAdmin.get, s.logger
+	s.archiver.IsActive = func() bool {
+		return s.node.IsMetadataLeader() && format.IsActive(format.ChangeFeeds, s.node.GetFormatVersion())
+	}
+	return os.RemoveAll(s.directory.GetScratchPath())
+}
+
+func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec, report tasks.ReportFunc) (err error) {
+	scratchPath := s.directory.GetScratchPath()
+	if err := os.MkdirAll(scratchPath, 0o700); err != nil {
+		return err
+	}
+	var connections backup.Connections
+	if connections.Cluster, err = s.consoleAdmin.get(ctx); err != nil {
+		return err
+	}
+	if connections.Database, err = s.gatewayClient.get(ctx); err != nil {
+		return err
+	}
+	// The log must keep up in an overload too.
+	if spec.GetLog() == nil {
+		ctx = api.WithPriority(ctx, api.PriorityBatch)
+	}
+	if task := spec.GetRestore(); task != nil {
+		source, err := archive.Open(ctx, spec.Location, scratchPath)
+		if err != nil {
+			return err
+		}
+		return backup.ExecuteRestoreTask(ctx, connections, source, scratchPath, task, func(totals *api.RestoreTotals) {
+			report(func(state *api.BackupTaskState) { state.Restore = totals })
+		})
+	}
+	destination, err := archive.OpenForWriting(ctx, spec.Location, scratchPath, connections.Cluster.GetClusterIdentity())
+	if err != nil {
+		return err
+	}
+	switch kind := spec.Kind.(type) {
+	case *api.BackupTaskSpec_Probe:
+		return destination.WriteProbe(ctx)
+	case *api.BackupTaskSpec_Log:
+		return archiver.ExecuteLogTask(ctx, connections.Cluster, destination, kind.Log, report)
+	case *api.BackupTaskSpec_Base:
+		return archiver.ExecuteBaseTask(ctx, connections.Cluster, connections.Database, destination, kind.Base, report)
+	case *api.BackupTaskSpec_PruneBefore:
+		return destination.DeleteGenerationsBefore(ctx, kind.PruneBefore)
+	}
+	return errors.New("task has no known kind")
+}

@@ -1,0 +1,23 @@
+package exporter
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/handoffdb/handoffdb/internal/admin"
+)
+
+var (
+	backupAgeGauge  = newDescriptor("backup_age_seconds", "Age of the latest full backup or base copy. Only on the leader of the metadata partition, and absent before the first.")
+	archiveLagGauge = newDescriptor("archive_lag_seconds", "Period whose commits a restore of the archive could lack. Only on the leader of the metadata partition, and while an archive runs.")
+)
+
+func collectBackups(output chan<- prometheus.Metric, status *admin.BackupStatus) {
+	if status.LastBackupTimestamp != 0 {
+		output <- prometheus.MustNewConstMetric(backupAgeGauge, prometheus.GaugeValue, max(time.Since(time.Unix(0, status.LastBackupTimestamp)), 0).Seconds())
+	}
+	if status.Record.IsRunning {
+		output <- prometheus.MustNewConstMetric(archiveLagGauge, prometheus.GaugeValue, status.GetLag(time.Now()).Seconds())
+	}
+}
