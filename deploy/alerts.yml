@@ -114,6 +114,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: HandoffDBFaultyReplica
+        expr: handoffdb_partitions_with_faulty_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has found a differing or damaged replica in {{ $value }} partitions."
       - alert: HandoffDBPolicyViolated
         expr: sum(handoffdb_misplaced_partitions) > 0
         for: 15m

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/handoffdb/handoffdb/internal/admin/replicacheck"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/partition"
@@ -82,6 +83,7 @@ func (f *serverFlags) registerPlacement(command *cobra.Command) {
 	flags.StringVar(&f.splitSize, "split-size", fmt.Sprintf("%dMiB", settings.SplitBytes>>20), "`size` of rows above which a partition splits, in MiB or GiB")
 	flags.IntVar(&settings.MaxMovesPerNode, "max-moves", settings.MaxMovesPerNode, "`count` of automatic replica moves that a node sends or receives at once")
 	flags.DurationVar(&settings.Interval, "placement-interval", settings.Interval, "least time between two rounds of the placement controller")
+	flags.DurationVar(&f.config.CheckInterval, "check-interval", replicacheck.DefaultInterval, "time between two background checks of a partition's replicas; 0 turns them off")
 	flags.Uint32Var(&f.config.Node.MaxFormatVersion, "max-format-version", formats.LatestVersion, "highest format `version` to activate; hold it back to allow a downgrade")
 }
 
@@ -136,6 +138,8 @@ func (f *serverFlags) checkValues() error {
 		return fmt.Errorf("--replace-after is %v and --placement-interval is %v, expected more than 0", config.Placement.ReplaceAfter, config.Placement.Interval)
 	case config.Placement.BalanceAfter < 0 || config.Placement.TransferCooldown < 0:
 		return fmt.Errorf("--balance-after is %v and --transfer-cooldown is %v, expected at least 0", config.Placement.BalanceAfter, config.Placement.TransferCooldown)
+	case config.CheckInterval < 0:
+		return fmt.Errorf("--check-interval is %v, expected at least 0", config.CheckInterval)
 	case config.Placement.MaxMovesPerNode < 1:
 		return fmt.Errorf("--max-moves is %d, expected at least 1", config.Placement.MaxMovesPerNode)
 	case config.Node.MaxFormatVersion < formats.MinVersion || config.Node.MaxFormatVersion > formats.LatestVersion:

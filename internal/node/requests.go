@@ -58,6 +58,8 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 	case *api.Request_AcceptLoss:
 		// The data directory already excludes the builds that would misread a loss.
 		respond(&api.Response{})
+	case *api.Request_GetDigest:
+		n.replicas.HandleDigestRequest(body.GetDigest, respond)
 	case *api.Request_FindSplitKey:
 		n.Runtime.Go(func() { respond(n.handleFindSplitKey(body.FindSplitKey.PartitionId)) })
 	default:

@@ -4,6 +4,7 @@
 //	admission     permits that bound a loop's work in progress
 //	claims        the key ranges that the replicas occupy in the engine
 //	consensus     Raft and its elections
+//	digest        hashes of a replica, for a comparison with the others
 //	handoff       planned switches
 //	loadsample    the partitions and keys that cause a loop's load
 //	membership    the next change of a partition's voters and learners

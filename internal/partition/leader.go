@@ -174,6 +174,8 @@ func (l *leader) execute(c *call) {
 		l.handleSplit(c, body.Split)
 	case *api.Request_Restore:
 		l.handleRestore(c)
+	case *api.Request_LogCheck:
+		l.handleLogCheck(c, body.LogCheck)
 	case *api.Request_MoveReplica:
 		l.handleMoveReplica(c, body.MoveReplica)
 	default:

@@ -266,6 +266,8 @@ func (r *replica) applyEntry(entry raftlog.Entry) {
 		r.applyMembershipChange(change)
 	} else if effects.Child != nil {
 		r.applySplit(effects.Child, entry.Index)
+	} else if checkID := decoded.Command.GetCheckId(); checkID != 0 {
+		r.worker.digests.StartCheck(checkID, r.state)
 	}
 	if isOwn && isFirst {
 		r.leader.takeOver(handoff)

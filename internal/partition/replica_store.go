@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/partition/claims"
+	"github.com/handoffdb/handoffdb/internal/partition/digest"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
@@ -49,6 +50,7 @@ type ReplicaStore struct {
 	// checkpointPosition is the log position of the last checkpoint.
 	checkpointPosition atomic.Uint64
 	isCheckpointing    atomic.Bool
+	digestPacer        digest.Pacer
 	snapshotSlots      *raftsnapshot.Slots
 	logStore           *logstore.Store
 	claims             *claims.Table

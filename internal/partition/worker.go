@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/partition/digest"
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/loadsample"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
@@ -82,6 +83,7 @@ type worker struct {
 	commitDecoder  logpb.CommitDecoder
 	snapshots      *raftsnapshot.Service
 	prefetcher     *prefetch.Prefetcher
+	digests        *digest.Service
 	loadSampler    loadsample.Sampler
 
 	// pollPacer spaces the repeated polls of followers.
@@ -120,6 +122,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 		NodeID: w.nodeID, Loop: loop, Runtime: w.runtime, Engine: replicaStore.Engine, Metrics: w.metrics, Logger: replicaStore.Logger,
 		Slots: replicaStore.snapshotSlots, ChunkBytes: replicaStore.Settings.BulkBytes, Send: w.sendToPeer,
 	})
+	w.digests = digest.NewService(loop, w.runtime, &replicaStore.digestPacer)
 	w.prefetcher = prefetch.New(loop, w.runtime, replicaStore.Settings.StepBytes)
 	w.permits = admission.NewWindow(w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount)
 	w.batcher = proposal.NewBatcher(w.loop, w.permits, replicaStore.Settings.BusyProposalCount)

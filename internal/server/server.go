@@ -24,6 +24,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/admin/replicacheck"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
@@ -40,8 +41,10 @@ import (
 
 // Config describes one server.
 type Config struct {
-	Node          node.Config
-	Placement     placement.Settings
+	Node      node.Config
+	Placement placement.Settings
+	// CheckInterval is that of replicacheck.Monitor.
+	CheckInterval time.Duration
 	ClusterID     string
 	DataDirectory string
 	ListenAddress string
@@ -93,6 +96,7 @@ type Server struct {
 	loopbackAddress string
 	// controllerErr is the result of the placement controller's latest attempt to connect.
 	controllerErr atomic.Pointer[error]
+	replicaChecks *replicacheck.Monitor
 
 	// reloads tells runController of new certificates.
 	reloads   chan struct{}
@@ -221,12 +225,14 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	}
 	s.network.Start(peerHandler{s.node, &s.successors})
 	s.runtime.start(s.log)
+	s.replicaChecks = &replicacheck.Monitor{NodeID: s.config.Node.Node.Id, Interval: s.config.CheckInterval, GetClientConfig: s.getSelfConfig, Logger: s.logger}
 	s.isReady.Store(true)
 	go disk.reclaimSpace(s.node, store)
 	go s.renewOriginPeriodically()
 	go s.runController()
 	go s.runReceiptKeeper()
 	go s.archiver.Run()
+	go s.replicaChecks.Run(s.newSelfContext(context.Background()))
 	go s.runDiscovery()
 	go s.recordActivity()
 	return nil

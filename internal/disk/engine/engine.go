@@ -45,6 +45,9 @@ type Batch interface {
 // Snapshot is a fixed view of the engine.
 type Snapshot interface {
 	Reader
+	// VisitSpan calls visit for the keys of span in order. Unlike all other reads, it returns damage
+	// and I/O errors instead of ending the process. The arguments of visit are valid during that call.
+	VisitSpan(span Span, visit func(key, value []byte) (continues bool)) error
 	Close()
 }
 

@@ -142,7 +142,7 @@ func (o *PebbleOptions) checkError(operation string, err error) {
 	if err == nil {
 		return
 	}
-	err = fmt.Errorf("storage engine: %s: %w", operation, err)
+	err = fmt.Errorf("storage engine: %s: %w", operation, addDamagedPath(err))
 	if o.Fatal != nil {
 		o.Fatal(err)
 	}
@@ -174,6 +174,8 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 		// A compaction of level 0 then rewrites about as much as it adds.
 		LBaseMaxBytes: int64(o.getSublevelCount() * o.MemtableBytes),
 		EventListener: &pebble.EventListener{
+			// The failed operation also returns the error, which is fatal outside VisitSpan.
+			DataCorruption:  func(pebble.DataCorruptionInfo) {},
 			BackgroundError: func(err error) { o.checkJobError("flush or compact", err) },
 			// Pebble reports the failure of a rewrite only here.
 			BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) { o.checkJobError("rewrite blob file", info.Err) },

@@ -108,6 +108,8 @@ type pebbleIterator struct {
 	isReversed bool
 	// At most one is set, for the source of the current key.
 	isAtStored, isAtBuffered bool
+	// firstError, if not nil, receives a failure that would otherwise be fatal.
+	firstError *error
 }
 
 func (i *pebbleIterator) Previous() bool {
@@ -180,7 +182,7 @@ func (i *pebbleIterator) skipDeletedSpans() {
 			i.stored.SeekGE(span.End)
 		}
 	}
-	i.engine.options.checkError("iterate", i.stored.Error())
+	i.checkError("iterate", i.stored.Error())
 }
 
 func (i *pebbleIterator) Key() []byte {
@@ -196,11 +198,11 @@ func (i *pebbleIterator) Value() []byte {
 		return value
 	}
 	value, err := i.stored.ValueAndErr()
-	i.engine.options.checkError("read value", err)
+	i.checkError("read value", err)
 	return value
 }
 
 func (i *pebbleIterator) Close() {
-	i.engine.options.checkError("close iterator", i.stored.Close())
+	i.checkError("close iterator", i.stored.Close())
 	i.views, i.buffered = nil, nil
 }

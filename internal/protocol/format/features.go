@@ -26,6 +26,9 @@ const SessionLeases Feature = 4
 // RaftFrames sends the usual Raft messages of all partitions to a node in one peer message.
 const RaftFrames Feature = 4
 
+// ReplicaChecks adds the log entry at which replicas compute their digests.
+const ReplicaChecks Feature = 4
+
 // SplitOffRows keeps a replica that has missed a split until the new partitions have answered a
 // peerpb.RangeQuery, and lets an unsafe recovery give them its rows.
 const SplitOffRows Feature = 4

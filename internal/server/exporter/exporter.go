@@ -13,6 +13,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/replicacheck"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 )
 
@@ -59,6 +60,7 @@ type State struct {
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time
 	Connections       Connections
+	ReplicaChecks     replicacheck.Statistics
 	// Storage is nil while the node starts.
 	Storage *Storage
 	// Backups is nil unless the node leads the metadata partition.
@@ -88,6 +90,7 @@ func (getState collector) Collect(output chan<- prometheus.Metric) {
 	state := getState()
 	output <- newFlag(readyGauge, state.IsReady)
 	collectConnections(output, state.Connections)
+	collectReplicaChecks(output, state.ReplicaChecks)
 	if !state.CertificateExpiry.IsZero() {
 		output <- newGauge(expiryGauge, state.CertificateExpiry.Unix())
 	}

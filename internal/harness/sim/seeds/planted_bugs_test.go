@@ -39,6 +39,7 @@ var plantedScenarios = []struct {
 	bugs     []plantedBug
 }{
 	{"TestSeeds", sim.RunSeed, plantedBugs},
+	{"TestReplicaCheckSeeds", runReplicaCheckSeed, plantedDigestBugs},
 	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
