@@ -180,6 +180,7 @@ func (c *clientSession) Send(message proto.Message) {
 	}
 	if status := response.NodeStatus; status != nil {
 		status.CpuNanoseconds, status.ResidentBytes = getCPUTime().Nanoseconds(), getResidentBytes()
+		status.DiskCapacityBytes = uint64(c.server.runtime.disk.totalBytes.Load())
 		status.BuildVersion = format.GetBuildVersion()
 		status.CacheBytes = uint64(c.server.store.GetCacheBytes())
 		status.WrittenBytes = c.server.log.GetPosition() + c.server.store.GetWrittenBytes()

@@ -21,6 +21,8 @@ type model struct {
 	State
 	t        testingT
 	settings Settings
+	// allowsSharedZones permits a move into the zone of another replica, which the rule for regions can require.
+	allowsSharedZones bool
 	// actionCounts counts the applied actions.
 	actionCounts map[ActionKind]int
 }
@@ -157,7 +159,7 @@ func (m *model) applyMove(action Action) {
 	partition.Descriptor = proto.CloneOf(partition.Descriptor)
 	partition.Voters[slices.Index(partition.Voters, action.FromID)] = action.ToID
 	slices.Sort(partition.Voters)
-	if m.countZoneConflicts(partition) > conflictCount && !m.getNode(action.FromID).IsDead {
+	if m.countZoneConflicts(partition) > conflictCount && !m.getNode(action.FromID).IsDead && !m.allowsSharedZones {
 		m.t.Fatalf("%+v puts replicas %v into one zone", action, partition.Voters)
 	}
 	if partition.LeaderID == action.FromID {
@@ -207,6 +209,6 @@ func (m *model) measureSpreads() (replicas, leaders, peers spread) {
 		}
 		return spread{slices.Min(counts), slices.Max(counts)}
 	}
-	return measure(func(n *node) int { return n.replicaCount }), measure(func(n *node) int { return leaderCounts[n.ID] }),
+	return measure(func(n *node) int { return int(n.replicaWeight) }), measure(func(n *node) int { return leaderCounts[n.ID] }),
 		measure(func(n *node) int { return len(n.peers) })
 }

@@ -9,8 +9,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
-// maxActionsPerKind bounds a round's requests, and the time to plan them.
-const maxActionsPerKind = 256
+// A round has up to maxActionsPerKind, or maxActionsPerNode times the node count. That bounds its
+// requests, and the time to plan them.
+const maxActionsPerKind, maxActionsPerNode = 256, 8
 
 // Plan returns the next actions. It does not modify state, and equal arguments
 // give equal results.
@@ -41,6 +42,8 @@ type planner struct {
 	eligible   []*node
 	partitions []*partition
 	topology   topology.Topology
+	// margins are those before the actions.
+	margins fillMargins
 
 	actions      []Action
 	actionCounts map[ActionKind]int
@@ -52,17 +55,19 @@ type node struct {
 	leaderRank int
 	// acceptsReplicas is also set for a node that is drained with its whole zone or region.
 	acceptsReplicas bool
-	// replicaCount excludes the replicas that are leaving.
-	replicaCount int
+	// replicaWeight excludes the replicas that are leaving.
+	replicaWeight float64
+	// diskShare is the node's capacity as a multiple of the mean.
+	diskShare float64
 	// isListed is set if any descriptor lists the node.
 	isListed bool
 	// peers counts the user partitions shared with each other node.
 	peers map[*node]int
-	// moveCount counts the learners that the node feeds or holds, if they can catch up.
-	moveCount int
-	// overdueCount counts the overdue learners that it feeds. They may never catch up, so they
-	// are added to moveCount only after the evacuations are planned.
-	overdueCount int
+	// moveLoad sums getMoveLoad over the learners that the node feeds or holds, if they can catch up.
+	moveLoad float64
+	// overdueLoad is that of the overdue learners that it feeds. They may never catch up, so they
+	// are added to moveLoad only after the evacuations are planned.
+	overdueLoad float64
 
 	led           []*partition
 	leaderLoad    float64
@@ -106,7 +111,7 @@ func newPlanner(state State, settings Settings) *planner {
 	getNode := func(id uint64) *node {
 		// A node that joined during the observation is neither live nor dead.
 		if nodesByID[id] == nil {
-			nodesByID[id] = &node{Node: Node{ID: id}, peers: map[*node]int{}}
+			nodesByID[id] = &node{Node: Node{ID: id}, diskShare: 1, peers: map[*node]int{}}
 		}
 		return nodesByID[id]
 	}
@@ -120,11 +125,13 @@ func newPlanner(state State, settings Settings) *planner {
 				continue
 			}
 			added.replicas = append(added.replicas, n)
-			added.countMove(n)
+			added.countMove(n, p.getMoveLoad(added))
 		}
 		added.countReplicas(1)
 		p.partitions = append(p.partitions, added)
 	}
+	p.setDiskShares()
+	p.margins = p.measureFillMargins()
 	return p
 }
 
@@ -139,7 +146,7 @@ func (p *planner) addNodes() map[uint64]*node {
 	p.topology = topology.New(p.listZones(func(n *Node) bool { return !n.isRemoved() }), p.state.Policy)
 	nodesByID := make(map[uint64]*node, len(p.state.Nodes))
 	for _, member := range p.state.Nodes {
-		n := &node{Node: member, peers: map[*node]int{}, location: p.topology.LocateZone(member.Zone), leaderRank: p.state.Policy.RankZone(member.Zone)}
+		n := &node{Node: member, diskShare: 1, peers: map[*node]int{}, location: p.topology.LocateZone(member.Zone), leaderRank: p.state.Policy.RankZone(member.Zone)}
 		p.nodes, nodesByID[n.ID] = append(p.nodes, n), n
 		member.IsDraining = member.IsDraining && !drains.IsFullyAffected(member.Zone)
 		if n.acceptsReplicas = member.isEligible(); n.acceptsReplicas {
@@ -167,20 +174,20 @@ func (p *planner) getVoterCount(part *partition) int {
 
 // countMove counts the replica on n if the leader is sending it data. A move from a dead node
 // has no leaving replica, only its learner.
-func (p *partition) countMove(n *node) {
+func (p *partition) countMove(n *node, load float64) {
 	if !p.isCatchingUp(n.ID) || !n.IsLive || n.IsStalled || slices.Contains(p.UnreachableIDs, n.ID) {
 		return
 	}
-	if n.moveCount++; slices.Contains(p.OverdueIDs, n.ID) {
-		p.leader.overdueCount++
+	if n.moveLoad += load; slices.Contains(p.OverdueIDs, n.ID) {
+		p.leader.overdueLoad += load
 	} else {
-		p.leader.moveCount++
+		p.leader.moveLoad += load
 	}
 }
 
 func (p *planner) countOverdueMoves() {
 	for _, n := range p.nodes {
-		n.moveCount += n.overdueCount
+		n.moveLoad += n.overdueLoad
 	}
 }
 
@@ -190,7 +197,7 @@ func (p *partition) countReplicas(delta int) {
 		return
 	}
 	for _, n := range p.replicas {
-		n.replicaCount += delta
+		n.replicaWeight += float64(delta) * p.getWeight()
 		for _, peer := range p.replicas {
 			if peer == n {
 				continue
@@ -202,7 +209,9 @@ func (p *partition) countReplicas(delta int) {
 	}
 }
 
-func (p *planner) hasCapacity(kind ActionKind) bool { return p.actionCounts[kind] < maxActionsPerKind }
+func (p *planner) hasCapacity(kind ActionKind) bool {
+	return p.actionCounts[kind] < max(maxActionsPerKind, maxActionsPerNode*len(p.eligible))
+}
 
 func (p *planner) addAction(action Action) {
 	if p.hasCapacity(action.Kind) {

@@ -85,7 +85,8 @@ func TestPlanKeepsBalanceAndCopysets(t *testing.T) {
 		{"replacement of a dead node", 60, func(m *model) {
 			m.killNode(7)
 			m.addNode(m.getNode(7).Zone)
-		}, 130, 175, maxPeerCount, 200},
+			// Most replicas are first rebuilt on other nodes, which is faster, and then balanced.
+		}, 130, 175, maxPeerCount, 300},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			m := newModel(t, testCase.nodeCount, 3, 50*testCase.nodeCount)

@@ -15,9 +15,6 @@ const (
 	// a founding node room for a few moves, each of which adds a peer until the
 	// whole copyset has followed. It doubles with five replicas.
 	maxPeerCount = 14
-	// replicaTolerance is the difference between two nodes' replica counts, as a
-	// fraction of the mean, that is not worth a move.
-	replicaTolerance = 0.1
 )
 
 // listOthers returns the replicas without excluded.
@@ -51,37 +48,30 @@ func countNewPeers(n *node, others []*node) (count int) {
 	return count
 }
 
-func (p *planner) getReplicaMargin() float64 {
-	total := 0
-	for _, n := range p.eligible {
-		total += n.replicaCount
-	}
-	return 1 + replicaTolerance*float64(total)/float64(max(len(p.eligible), 1))
-}
-
-// selectDestination returns the best node to join others, or nil. It prefers
+// selectDestination returns the best of nodes to join others, or nil. It prefers
 // the lowest getCost, then a node that is not much fuller than the emptiest one, then one
 // that is already their peer. It ignores how busy a node is: waiting for the best
 // one keeps a copyset together.
-func (p *planner) selectDestination(part *partition, others []*node, excludedIDs ...uint64) (selected *node) {
+func (p *planner) selectDestination(nodes []*node, part *partition, others []*node) (selected *node) {
 	var candidates []*node
-	minPolicyCost, minReplicaCount := math.MaxInt, math.MaxInt
-	for _, n := range p.eligible {
+	minPolicyCost, minFill, weight := math.MaxInt, math.Inf(1), part.getWeight()
+	for _, n := range nodes {
 		policyCost := p.getCost(part, n, others)
-		if policyCost > minPolicyCost || slices.Contains(others, n) || slices.Contains(excludedIDs, n.ID) {
+		if policyCost > minPolicyCost || slices.Contains(others, n) || slices.Contains(part.BlockedIDs, n.ID) {
 			continue
 		}
 		if policyCost < minPolicyCost {
-			candidates, minPolicyCost, minReplicaCount = candidates[:0], policyCost, math.MaxInt
+			candidates, minPolicyCost, minFill = candidates[:0], policyCost, math.Inf(1)
 		}
-		candidates, minReplicaCount = append(candidates, n), min(minReplicaCount, n.replicaCount)
+		candidates, minFill = append(candidates, n), min(minFill, n.getFill(weight))
 	}
 	// The allowance exceeds the fifth that a founding node gains with a whole copyset.
 	const marginCount = 3
-	fullCount := minReplicaCount + int(marginCount*p.getReplicaMargin())
-	lowestCost := [4]int{math.MaxInt}
+	maxFill := minFill + marginCount*p.margins.typical
+	lowestCost := [4]float64{math.Inf(1)}
 	for _, n := range candidates {
-		cost := [4]int{max(n.replicaCount-fullCount, 0), countNewPeers(n, others), len(n.peers), n.replicaCount}
+		fill := n.getFill(weight)
+		cost := [4]float64{max(fill-maxFill, 0), float64(countNewPeers(n, others)), float64(len(n.peers)), fill}
 		if slices.Compare(cost[:], lowestCost[:]) < 0 {
 			selected, lowestCost = n, cost
 		}
@@ -89,21 +79,30 @@ func (p *planner) selectDestination(part *partition, others []*node, excludedIDs
 	return selected
 }
 
+// selectIdleDestination returns a node that is not busy, obeys the policy as well as best does,
+// and keeps all peer counts within maxPeerCount, or nil.
+func (p *planner) selectIdleDestination(best *node, part *partition, others []*node) *node {
+	maxCost := p.getCost(part, best, others)
+	return p.selectDestination(slices.DeleteFunc(slices.Clone(p.eligible), func(n *node) bool {
+		return p.isBusy(n) || p.getCost(part, n, others) > maxCost || getPeerExcess(n, others) > 0
+	}), part, others)
+}
+
 // canSend reports whether the partition's leader may start another move.
 func (p *planner) canSend(part *partition) bool {
-	return p.hasCapacity(ActionMoveReplica) && part.leader.moveCount < p.MaxMovesPerNode
+	return p.hasCapacity(ActionMoveReplica) && !p.isBusy(part.leader)
 }
 
 func (p *planner) addMove(part *partition, from, to *node, isBalancing bool) {
 	p.addAction(Action{Kind: ActionMoveReplica, PartitionID: part.Id, FromID: from.ID, ToID: to.ID, IsBalancing: isBalancing})
-	part.startCopy(listOthers(part.replicas, from), to)
+	p.startCopy(part, listOthers(part.replicas, from), to)
 }
 
 // startCopy makes others and to the planned replicas.
-func (p *partition) startCopy(others []*node, to *node) {
-	p.setReplicas(append(others, to))
-	p.leader.moveCount++
-	to.moveCount++
+func (p *planner) startCopy(part *partition, others []*node, to *node) {
+	part.setReplicas(append(others, to))
+	part.leader.moveLoad += p.getMoveLoad(part)
+	to.moveLoad += p.getMoveLoad(part)
 }
 
 func (p *partition) setReplicas(replicas []*node) {
@@ -120,13 +119,23 @@ func (p *planner) planGrowth() {
 		if len(part.replicas) >= part.voterCount || !p.hasCapacity(ActionAddReplica) || hasFailed[part.getCopysetKey()] || !part.isSettled() || !p.canSend(part) {
 			continue
 		}
+		key := part.getCopysetKey()
 		spares := slices.DeleteFunc(slices.Clone(p.eligible), func(n *node) bool { return part.HasReplica(n.ID) })
-		if to := p.selectDestination(part, part.replicas); len(part.replicas)+len(spares) >= part.voterCount && to.moveCount < p.MaxMovesPerNode {
+		if to := p.selectDestination(p.eligible, part, part.replicas); len(part.replicas)+len(spares) >= part.voterCount && !p.isBusy(to) && !p.awaitsBetterNode(part, to) {
 			p.addAction(Action{Kind: ActionAddReplica, PartitionID: part.Id, ToID: to.ID})
-			part.startCopy(part.replicas, to)
+			p.startCopy(part, part.replicas, to)
 		}
-		hasFailed[part.getCopysetKey()] = !part.hasAction
+		hasFailed[key] = !part.hasAction
 	}
+}
+
+// awaitsBetterNode reports whether a node that is only restarting, drained or stalled obeys the policy
+// better than to. A partition that has three replicas then waits, since one more could give a region a majority.
+func (p *planner) awaitsBetterNode(part *partition, to *node) bool {
+	cost := p.getCost(part, to, part.replicas)
+	return cost > 0 && !part.isGrowing() && slices.ContainsFunc(p.nodes, func(n *node) bool {
+		return n.isActive() && !n.IsDead && !n.HasLastingStall && !part.HasReplica(n.ID) && p.getCost(part, n, part.replicas) < cost
+	})
 }
 
 // planShrinkage removes replicas above the policy's count, if all others have caught up.
@@ -140,8 +149,8 @@ func (p *planner) planShrinkage() {
 
 // selectSurplusReplica prefers to leave the best placement, then to keep the leader, then to relieve a full node.
 func (p *planner) selectSurplusReplica(part *partition) *node {
-	getCost := func(n *node) []int {
-		cost := []int{p.topology.GetPartitionCost(appendLocations(nil, part.replicas, n), part.voterCount), 0, -n.replicaCount}
+	getCost := func(n *node) []float64 {
+		cost := []float64{float64(p.topology.GetPartitionCost(appendLocations(nil, part.replicas, n), part.voterCount)), 0, -n.getFill(0)}
 		if n == part.leader {
 			cost[1] = 1
 		}
@@ -157,16 +166,28 @@ func (p *planner) addRemoval(part *partition, from *node) {
 
 // planEvacuations replaces lost replicas, and then moves those of decommissioning nodes.
 func (p *planner) planEvacuations() {
-	for _, part := range p.partitions {
-		if index := slices.IndexFunc(part.replicas, part.isLost); index >= 0 {
-			p.planReplacement(part, part.replicas[index])
+	// Partitions on the same nodes fail alike, and each attempt visits all nodes.
+	hasFailed := map[copysetKey]bool{}
+	planOnce := func(part *partition, plan func()) {
+		isTypical := part.leaving == nil && len(part.BlockedIDs) == 0 && !part.hasSurplus() && !part.isGrowing() && p.canSend(part)
+		if key := part.getCopysetKey(); !isTypical {
+			plan()
+		} else if !hasFailed[key] {
+			plan()
+			hasFailed[key] = !part.hasAction
 		}
 	}
+	for _, part := range p.partitions {
+		if index := slices.IndexFunc(part.replicas, part.isLost); index >= 0 {
+			planOnce(part, func() { p.planReplacement(part, part.replicas[index]) })
+		}
+	}
+	clear(hasFailed)
 	for _, part := range p.partitions {
 		index := slices.IndexFunc(part.replicas, func(n *node) bool { return !n.isActive() })
 		if index >= 0 && !part.hasAction && part.leaving == nil {
 			from := part.replicas[index]
-			p.planMove(part, from, p.getCost(part, from, part.replicas))
+			planOnce(part, func() { p.planMove(part, from, p.getCost(part, from, part.replicas)) })
 		}
 	}
 }
@@ -194,8 +215,12 @@ func (p *planner) planMove(part *partition, from *node, maxCost int) {
 		return
 	}
 	others := listOthers(part.replicas, from)
-	to := p.selectDestination(part, others, part.BlockedIDs...)
-	if to != nil && to != from && to.moveCount < p.MaxMovesPerNode && p.getCost(part, to, others) <= maxCost {
+	to := p.selectDestination(p.eligible, part, others)
+	// Redundancy is worth a few more peers. A new, empty node would otherwise receive all copies.
+	if to != nil && p.isBusy(to) && part.isLost(from) {
+		to = p.selectIdleDestination(to, part, others)
+	}
+	if to != nil && to != from && !p.isBusy(to) && p.getCost(part, to, others) <= maxCost {
 		p.addMove(part, from, to, false)
 	}
 }
@@ -208,15 +233,16 @@ func (p *planner) planRepairs() {
 		if hasFailed[part.getCopysetKey()] || len(part.replicas) != part.voterCount || !part.isSettled() || !p.canSend(part) {
 			continue
 		}
+		key := part.getCopysetKey()
 		getCost := func(n *node) int { return p.getCost(part, n, part.replicas) }
 		for _, from := range slices.SortedStableFunc(slices.Values(part.replicas), func(a, b *node) int {
-			return cmp.Or(cmp.Compare(getCost(b), getCost(a)), cmp.Compare(b.replicaCount, a.replicaCount))
+			return cmp.Or(cmp.Compare(getCost(b), getCost(a)), compareFills(b, a))
 		}) {
 			if !part.hasAction && getCost(from) > 0 && part.canMoveReplica(from) {
 				p.planMove(part, from, getCost(from)-1)
 			}
 		}
-		hasFailed[part.getCopysetKey()] = !part.hasAction
+		hasFailed[key] = !part.hasAction
 	}
 }
 
@@ -229,11 +255,13 @@ func (p *partition) canMoveReplica(from *node) bool {
 	return !p.isGrowing() && (!p.IsPinned || from != p.leader)
 }
 
-// copysetKey holds the voters of a settled partition.
+// copysetKey holds the replicas of a partition, its voters first.
 type copysetKey [api.MaxVoterCount]uint64
 
 func (p *partition) getCopysetKey() (key copysetKey) {
-	copy(key[:], p.Voters)
+	for index, n := range p.replicas[:min(len(p.replicas), len(key))] {
+		key[index] = n.ID
+	}
 	return key
 }
 
@@ -259,19 +287,18 @@ func (p *planner) listCopysets() (copysets []*copyset) {
 	return copysets
 }
 
-// planReplicaBalance fills the emptiest nodes. Every move reduces the sum of the
-// squared replica counts, so the moves come to an end.
+func compareFills(a, b *node) int { return cmp.Compare(a.getFill(0), b.getFill(0)) }
+
+// planReplicaBalance fills the emptiest nodes. Every move satisfies improvesFill, so the moves come to an end.
 func (p *planner) planReplicaBalance() {
 	if len(p.eligible) == 0 {
 		return
 	}
-	compareCounts := func(a, b *node) int { return cmp.Compare(a.replicaCount, b.replicaCount) }
-	destinations := slices.SortedStableFunc(slices.Values(p.eligible), compareCounts)
-	maxCount, margin := destinations[len(destinations)-1].replicaCount, p.getReplicaMargin()
-	copysets := p.listCopysets()
+	destinations := slices.SortedStableFunc(slices.Values(p.eligible), compareFills)
+	maxFill, copysets := destinations[len(destinations)-1].getFill(0), p.listCopysets()
 	for _, to := range destinations {
-		for float64(maxCount-to.replicaCount) > margin && to.moveCount < p.MaxMovesPerNode && p.hasCapacity(ActionMoveReplica) {
-			part, from := p.selectSource(copysets, to, margin)
+		for maxFill-to.getFill(0) > p.margins.typical && !p.isBusy(to) && p.hasCapacity(ActionMoveReplica) {
+			part, from := p.selectSource(copysets, to)
 			if part == nil {
 				break
 			}
@@ -281,12 +308,12 @@ func (p *planner) planReplicaBalance() {
 }
 
 // selectSource returns a replica to move to the node to, or nil. It prefers a full
-// source, and counts each new peer as margin replicas fewer.
-func (p *planner) selectSource(copysets []*copyset, to *node, margin float64) (selected *partition, source *node) {
-	lowestCost := [2]int{math.MaxInt}
+// source, and counts each new peer as one margin less.
+func (p *planner) selectSource(copysets []*copyset, to *node) (selected *partition, source *node) {
+	lowestCost, margin := [2]float64{math.Inf(1)}, p.margins.typical
 	for _, set := range copysets {
 		for _, from := range set.members {
-			if float64(from.replicaCount-to.replicaCount) <= margin || !from.acceptsReplicas || slices.Contains(set.members, to) {
+			if from.getFill(0)-to.getFill(0) <= margin || !from.acceptsReplicas || slices.Contains(set.members, to) {
 				continue
 			}
 			var storage [api.MaxVoterCount]*node
@@ -296,11 +323,11 @@ func (p *planner) selectSource(copysets []*copyset, to *node, margin float64) (s
 			}
 			// A node that would otherwise stay half empty may exceed the limit.
 			excess := getPeerExcess(to, others)
-			cost := [2]int{excess, countNewPeers(to, others)*int(margin) - from.replicaCount}
-			if excess > 0 && 2*to.replicaCount >= from.replicaCount || slices.Compare(cost[:], lowestCost[:]) >= 0 {
+			cost := [2]float64{float64(excess), float64(countNewPeers(to, others))*margin - from.getFill(0)}
+			if excess > 0 && 2*to.getFill(0) >= from.getFill(0) || slices.Compare(cost[:], lowestCost[:]) >= 0 {
 				continue
 			}
-			if part := p.selectPartition(set, from); part != nil {
+			if part := p.selectPartition(set, from, to); part != nil {
 				selected, source, lowestCost = part, from, cost
 			}
 		}
@@ -321,9 +348,9 @@ func getPeerExcess(to *node, others []*node) int {
 }
 
 // selectPartition prefers a partition whose leader need not change.
-func (p *planner) selectPartition(set *copyset, from *node) (selected *partition) {
+func (p *planner) selectPartition(set *copyset, from, to *node) (selected *partition) {
 	for _, part := range set.partitions {
-		if !part.hasAction && p.canSend(part) && part.canMoveReplica(from) {
+		if !part.hasAction && p.canSend(part) && part.canMoveReplica(from) && p.improvesFill(part, from, to) {
 			if selected = part; part.leader != from {
 				break
 			}
@@ -353,7 +380,7 @@ func checkDecommission(state State, nodeID uint64) error {
 				replicas = others
 				continue
 			}
-			to := p.selectDestination(part, others)
+			to := p.selectDestination(p.eligible, part, others)
 			if to == nil {
 				return fmt.Errorf("its replica of %s has nowhere to go: every other node has a replica already, or is unreachable, drained, out of disk space or decommissioning; add a node first",
 					api.FormatPartitionName(part.Id))

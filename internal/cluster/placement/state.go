@@ -97,6 +97,8 @@ type Node struct {
 	FormatVersion    uint32
 	// LacksPolicy is set if the node's policy is older than State.Policy.
 	LacksPolicy bool
+	// DiskBytes is the capacity of the node's volume, or 0 if that is unknown.
+	DiskBytes uint64
 	// Loops is empty for a build that does not sample its requests.
 	Loops []Loop
 	// HasStaleLoad is set while Loops may not show the result of an action with ShiftsLoad.

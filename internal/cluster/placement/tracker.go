@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -36,6 +37,29 @@ func (o observation) getPolicy() *api.ClusterPolicy {
 		policy = api.SelectNewerPolicy(policy, report.GetPolicy())
 	}
 	return policy
+}
+
+// countOutages omits a silent member without replicas. A machine that died and was replaced
+// long ago would otherwise make the next death in its zone an outage, which suspends replacement.
+func (o observation) countOutages(zones map[uint64]string) topology.Census {
+	listNodesWithReplicas := sync.OnceValue(func() map[uint64]bool {
+		hasReplica := map[uint64]bool{}
+		for _, report := range o.reports {
+			for _, leader := range report.Replicas {
+				for _, id := range leader.Route.Partition.ListReplicas() {
+					hasReplica[id] = true
+				}
+			}
+		}
+		return hasReplica
+	})
+	outages := topology.Census{}
+	for _, member := range o.membership.Members {
+		if isSilent := o.reports[member.Id] == nil; !member.IsRemoved() && (!isSilent || listNodesWithReplicas()[member.Id]) {
+			outages.AddNode(zones[member.Id], isSilent)
+		}
+	}
+	return outages
 }
 
 // tracker holds what takes more than one observation to know. A new tracker
@@ -101,12 +125,7 @@ func (t *tracker) buildState(observed observation) State {
 	recordCondition := func(key condition) (hasTimedOut bool) {
 		return continueTimer(previousTimes, t.conditionTimes, key, observed.time) >= t.ReplaceAfter
 	}
-	outages := topology.Census{}
-	for _, member := range observed.membership.Members {
-		if !member.IsRemoved() {
-			outages.AddNode(zones[member.Id], observed.reports[member.Id] == nil)
-		}
-	}
+	outages := observed.countOutages(zones)
 	var leaders []*api.ReplicaStatus
 	blockedIDsByPartitionID := map[uint64][]uint64{}
 	for _, member := range observed.membership.Members {
@@ -118,6 +137,7 @@ func (t *tracker) buildState(observed observation) State {
 			IsLive: report != nil, IsDead: isDead, IsDeclaredLost: member.IsLost, LacksPolicy: report != nil && api.ComparePolicies(report.Policy, state.Policy) < 0,
 			HasLastingStall: report.GetStalled() && recordCondition(condition{kind: conditionStalled, nodeID: member.Id}),
 			IsDraining:      report.GetDraining(), IsStalled: report.GetStalled(), IsDegraded: report.GetDegradation() != "",
+			DiskBytes:        report.GetDiskCapacityBytes(),
 			MaxFormatVersion: report.GetFormats().GetMax(), FormatVersion: report.GetFormatVersion(), UnreachableIDs: report.GetUnreachableIds(),
 		})
 		leaders = append(leaders, report.GetReplicas()...)
