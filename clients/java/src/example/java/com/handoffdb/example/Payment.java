@@ -28,8 +28,8 @@ public final class Payment {
           Operation.add(copyFromUtf8(payee + "/balance"), amount));
       return true;
     } catch (ConditionFailedException e) {
-      // If both conditions have failed, the exception may name either key.
-      return client.get(ledgerKey).isPresent();
+      // The exception describes only one partition, which may not be that of the ledger row.
+      return e.hasFailed(ledgerKey) || !e.hasPassed(ledgerKey) && client.get(ledgerKey).isPresent();
     }
   }
 

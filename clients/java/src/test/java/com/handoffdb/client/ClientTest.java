@@ -75,10 +75,10 @@ class ClientTest {
   @Test
   void reverseScansAndRangeDeletesSpanPagesAndPartitions() {
     List<ByteString> descendingKeys = IntStream.range(0, 1200)
-        .mapToObj(index -> copyFromUtf8(String.format("%s%04d", index < 600 ? "m" : "l", 9999 - index)))
+        .mapToObj(index -> copyFromUtf8((index < 600 ? "m" : "lzz") + (9999 - index)))
         .toList();
     client.apply(descendingKeys.stream().map(key -> Operation.put(key, ONE)).toList());
-    KeyRange range = new KeyRange(copyFromUtf8("l"), copyFromUtf8("n"));
+    KeyRange range = new KeyRange(copyFromUtf8("lzz"), copyFromUtf8("m:"));
     assertEquals(descendingKeys.subList(0, 20),
         client.scanReverse(range, 20).stream().map(Row::key).toList());
     try (Snapshot snapshot = client.openSnapshot(range, Duration.ofMinutes(1));
