@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,14 +86,21 @@ func ReadFile(path string) ([]string, error) {
 
 const byteOrderMark = "\uFEFF"
 
+var (
+	commentPattern     = regexp.MustCompile(`^#| #|(^| )(//|--|;)( |$)`)
+	otherQuotesPattern = regexp.MustCompile(`^['\p{Pi}„].*['\p{Pi}\p{Pf}]$`)
+)
+
 // describeAmbiguity returns why line may not be the key that its author meant, or "".
 func describeAmbiguity(line string) string {
 	isInvisible := func(character rune) bool { return unicode.In(character, unicode.White_Space, unicode.Cf) }
 	switch {
 	case line[0] == '"':
 		return ""
-	case line[0] == '#':
-		return "begins with #, but the file has no comments"
+	case commentPattern.MatchString(line):
+		return "looks like a comment, but the file has no comments"
+	case otherQuotesPattern.MatchString(line):
+		return `has other quotation marks than "`
 	case strings.Contains(line, byteOrderMark):
 		return "has a byte order mark"
 	case line != strings.TrimFunc(line, isInvisible) || strings.ContainsFunc(line, unicode.IsControl):

@@ -71,3 +71,14 @@ func TestReadFileRejectsInvisibleCharacters(t *testing.T) {
 		}
 	}
 }
+
+func TestCommentsAndOtherQuotesAreAmbiguous(t *testing.T) {
+	for line, expected := range map[string]bool{
+		"a # c": true, "// c": true, "; c": true, "-- c": true, "a -- c": true, "“a”": true, "'a'": true, "„a“": true,
+		"a#1": false, "//a": false, "a--b": false, ";a": false, "a b": false, "o'neil": false, `"a # c"`: false,
+	} {
+		if problem := describeAmbiguity(line); (problem != "") != expected {
+			t.Errorf("describeAmbiguity(%q) = %q, expected ambiguous = %t", line, problem, expected)
+		}
+	}
+}
