@@ -40,6 +40,7 @@ var plantedScenarios = []struct {
 }{
 	{"TestSeeds", sim.RunSeed, plantedBugs},
 	{"TestReplicaCheckSeeds", runReplicaCheckSeed, plantedDigestBugs},
+	{"TestRangeSeeds", runRangeSeed, plantedRangeBugs},
 	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
@@ -73,6 +74,8 @@ var plantedBugs = []plantedBug{
 		"w.directory.IsActive(format.RaftFrames)",
 		"format.RaftFrames > 0",
 	}}},
+	{"a reverse snapshot read without undo records", "storage/history.go", []replacement{{"if !iterator.Previous() {", "if true {"}}},
+	{"a failed condition that is reported as passed", "../api/condition_report.go", []replacement{{"r.addKey(&r.outcome.OtherFailedKeys, key)", "r.addKey(&r.outcome.PassedKeys, key)"}}},
 	{"an append behind an entry of another term", "partition/consensus/follower.go", []replacement{{
 		"if !g.hasEntry(message.index, message.logTerm) {",
 		"if message.index > g.getLastIndex() {",
