@@ -263,6 +263,7 @@ func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome,
 			c.releaser.AddRelease(p.span, txnclient.Release{
 				ID: t.id, Deadline: max(t.deadline, c.platform.GetMonotonicTime()) + api.IdleTimeout,
 				NeedsAbortRecord: p.needsAbortRecord || isInDoubt && p.isOpeningContext(), AbortReceipt: outcome.AbortReceipt,
+				IsLeased: t.expiresWhenIdle && !c.session.IsCongested(),
 			})
 		}
 		c.router.SendOneWayToRange(p.span.Start, p.span.End, finish)

@@ -177,6 +177,7 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 	var sessionID uint64
 	// Without idle expiry, the lease only tells the participants of a commit to wait for its other requests.
 	if session := t.client.session; t.expiresWhenIdle || t.isCommitting {
+		session.RenewIfOverdue(now)
 		if sessionID = session.GetID(); t.sessionNumber == 0 {
 			t.sessionNumber = session.AllocateNumber()
 		}

@@ -89,16 +89,19 @@ func TestUnansweredReleaseIsRepeatedUntilContextHasExpired(t *testing.T) {
 	const timeout = 20 * time.Second
 	runScenario(t, func(s *scenario) {
 		s.rollBackLock(WithTimeout(timeout))
-		startTime, lastDelay := time.Now(), time.Duration(0)
+		startTime, lastDelay, releaseCount := time.Now(), time.Duration(0), 0
 		s.SetFallback(func(text string, _ *api.Request) *api.Response {
 			if strings.Contains(text, "release") {
-				lastDelay = time.Since(startTime)
+				lastDelay, releaseCount = time.Since(startTime), releaseCount+1
 			}
 			return nil
 		})
 		s.requireIdleReleaser(timeout + api.IdleTimeout + 2*txnclient.ReleaseTimeout)
 		if lastDelay < timeout {
 			s.Errorf("last release followed the rollback by %v, expected at least %v", lastDelay, timeout)
+		}
+		if releaseCount > 5 {
+			s.Errorf("the client sent %d releases, expected at most 5", releaseCount)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,6 +28,28 @@ func TestLocksOfVanishedClientAreReclaimed(t *testing.T) {
 	c.requireSuccess(idle.Commit(c.ctx))
 	expected["idle"] = "client is alive"
 	c.requireRows(expected)
+}
+
+// With so many transactions, the renewals use a connection of their own.
+func TestLeaseRetainsContendedLocksOnlyWhileItsClientRuns(t *testing.T) {
+	c := startCluster(t)
+	holder := c.connect(false)
+	var transactions []*client.Txn
+	for index := range 40 {
+		transactions = append(transactions, c.begin(holder, rows{fmt.Sprint("key", index): "holder"}))
+	}
+	first := startTask(func() error { return c.store.Put(c.ctx, []byte("key0"), []byte("waiter")) })
+	second := startTask(func() error { return c.store.Put(c.ctx, []byte("key1"), []byte("waiter")) })
+	c.switchLeaders(2)
+	time.Sleep(2 * api.LeaseTimeout)
+	c.requireSuccess(errors.Join(transactions[0].Commit(c.ctx), <-first, holder.Close()))
+	closeTime := time.Now()
+	c.requireSuccess(<-second)
+	duration := time.Since(closeTime)
+	if t.Logf("the closed client blocked a put for %v", duration); duration > api.IdleTimeout/2 {
+		t.Errorf("the put waited for %v, expected about %v", duration, api.LeaseTimeout)
+	}
+	c.requireRows(rows{"key0": "waiter", "key1": "waiter"})
 }
 
 // commitRowsWhileSwitching moves both leaders without pause until writes are committed.

@@ -41,3 +41,10 @@ func (r *Router) ExchangeWithNodes(ctx context.Context, requests []NodeRequest, 
 	}
 	return unanswered
 }
+
+// SendOneWayToNode sends request without a response, if the node's address is known.
+func (r *Router) SendOneWayToNode(nodeID uint64, request *api.Request) {
+	if address := r.cache.getAddress(nodeID); address != "" {
+		r.network.SendOneWay(address, request)
+	}
+}

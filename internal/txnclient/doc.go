@@ -9,12 +9,14 @@
 // Every 500 ms, a Session renews its lease on each node with a replica of a partition that a transaction
 // has used for 250 ms or more; see package lease. The response has the routes that have changed, which
 // reveals splits and moves. A renewal uses a connection of its own if the client has many open
-// transactions, or if the ordinary one does not answer within 250 ms.
+// transactions, or if the ordinary one does not answer within 250 ms. With thousands of runnable
+// goroutines, the Session's task can be seconds late, so the next request sends an overdue renewal.
 //
 // # Releases
 //
 // A rollback is a one-way message. A Releaser then repeats a Release until it is acknowledged, with
-// one request per partition every 250 ms. If a first statement may still be in transit, it also
+// one request per partition every 250 ms. Where the lease ends the transaction anyway, the repetitions
+// to one leader back off to 8 s. If a first statement may still be in transit, it also
 // asks the leader to log an abort record. A second Releaser repeats the Unpins of closed snapshots.
 //
 // # Snapshots

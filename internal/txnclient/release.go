@@ -17,6 +17,8 @@ const (
 	// ReleaseTimeout bounds a round, and so how long a partition without a leader
 	// delays the releases on others.
 	ReleaseTimeout = time.Second
+	// maxLeasedBackoff bounds the delay of a repetition that the lease makes less urgent.
+	maxLeasedBackoff = 8 * ReleaseTimeout
 	// flushPollInterval spaces the checks with which Close waits for a background round.
 	flushPollInterval = 5 * time.Millisecond
 	// childLookupTimeout bounds how long the lookup of a split partition's children delays a round.
@@ -54,10 +56,11 @@ type Releaser struct {
 type spanKey struct {
 	partitionID, rangeGeneration uint64
 	end                          string
+	isLeased                     bool
 }
 
-func newSpanKey(span *api.Descriptor) spanKey {
-	return spanKey{span.Id, span.RangeGeneration, string(span.End)}
+func newSpanKey(span *api.Descriptor, release Release) spanKey {
+	return spanKey{span.Id, span.RangeGeneration, string(span.End), release.IsLeased}
 }
 
 // Release is an aborted transaction that may have contexts on a span, or a closed
@@ -72,6 +75,8 @@ type Release struct {
 	Deadline time.Duration
 	// NeedsAbortRecord is set if a first statement may still be in transit.
 	NeedsAbortRecord bool
+	// IsLeased is set if the lease ends an open context anyway.
+	IsLeased bool
 	// AbortReceipt is that of api.Outcome.
 	AbortReceipt uint64
 }
@@ -80,6 +85,11 @@ type Release struct {
 type releaseBatch struct {
 	span     *api.Descriptor
 	releases []Release
+	// key is that in Releaser.openBatches.
+	key spanKey
+	// After an unanswered round, the next waits until retryTime or a term above unansweredTerm.
+	backoff, retryTime time.Duration
+	unansweredTerm     uint64
 }
 
 // NewReleaser returns an idle Releaser.
@@ -123,11 +133,11 @@ func (r *Releaser) AddRelease(span *api.Descriptor, release Release) {
 
 // enqueueLocked adds releases to the open batch of span, as far as MaxPendingReleases permits.
 func (r *Releaser) enqueueLocked(span *api.Descriptor, releases ...Release) {
-	key := newSpanKey(span)
 	for _, release := range releases[:min(len(releases), MaxPendingReleases-r.pendingCount)] {
+		key := newSpanKey(span, release)
 		batch := r.openBatches[key]
 		if batch == nil || len(batch.releases) == api.MaxReleaseIDs || release.snapshotID != 0 {
-			batch = &releaseBatch{span: span}
+			batch = &releaseBatch{span: span, key: key}
 			r.queue, r.openBatches[key] = append(r.queue, batch), batch
 		}
 		batch.releases = append(batch.releases, release)
@@ -183,13 +193,14 @@ func (r *Releaser) takeBatches(now, maxStartTime time.Duration) (batches []*rele
 	r.queue = slices.DeleteFunc(r.queue, func(batch *releaseBatch) bool {
 		r.pendingCount -= batch.removeExpired(now)
 		if len(batch.releases) > 0 {
-			if len(batches) == maxReleaseCalls || batch.releases[0].startTime > maxStartTime || r.cluster.Router.IsUnavailable(batch.span.Id) {
+			isBackingOff := batch.retryTime > maxStartTime && r.cluster.Router.GetRoute(batch.span.Id).Term <= batch.unansweredTerm
+			if len(batches) == maxReleaseCalls || isBackingOff || batch.releases[0].startTime > maxStartTime || r.cluster.Router.IsUnavailable(batch.span.Id) {
 				return false
 			}
 			batches = append(batches, batch)
 		}
-		if key := newSpanKey(batch.span); r.openBatches[key] == batch {
-			delete(r.openBatches, key)
+		if r.openBatches[batch.key] == batch {
+			delete(r.openBatches, batch.key)
 		}
 		return true
 	})
@@ -231,6 +242,7 @@ func (r *Releaser) sendBatches(batches []*releaseBatch, deadline time.Duration) 
 	calls := c.Router.NewBatch()
 	defer calls.Close()
 	for _, batch := range batches {
+		batch.unansweredTerm = c.Router.GetRoute(batch.span.Id).Term
 		calls.Start(&router.Call{Request: batch.newRequest(), Deadline: deadline, Owner: batch})
 	}
 	for !calls.IsEmpty() {
@@ -241,7 +253,10 @@ func (r *Releaser) sendBatches(batches []*releaseBatch, deadline time.Duration) 
 		batch := call.Owner.(*releaseBatch)
 		// Any other error, such as that of an older node, would recur.
 		var remainingSpans []*api.Descriptor
-		if errors.Is(call.Err, router.ErrDeadline) {
+		if errors.Is(call.Err, router.ErrDeadline) && batch.key.isLeased {
+			r.postponeBatch(batch)
+			continue
+		} else if errors.Is(call.Err, router.ErrDeadline) {
 			remainingSpans = []*api.Descriptor{batch.span}
 		} else if router.GetErrorCode(call.Err) == api.ErrorCode_ERROR_CODE_RANGE_CHANGED {
 			remainingSpans = r.listParts(batch.span, deadline)
@@ -258,6 +273,16 @@ func (r *Releaser) listParts(span *api.Descriptor, deadline time.Duration) []*ap
 		return []*api.Descriptor{span}
 	}
 	return parts
+}
+
+// postponeBatch queues batch again with a longer backoff. Its repetitions would otherwise sustain
+// the overload that has left it unanswered.
+func (r *Releaser) postponeBatch(batch *releaseBatch) {
+	batch.backoff = min(2*max(batch.backoff, ReleaseTimeout), maxLeasedBackoff)
+	batch.retryTime = r.cluster.Platform.GetMonotonicTime() + batch.backoff
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queue = append(r.queue, batch)
 }
 
 // finishBatch queues the releases of batch again, for each of remainingSpans.

@@ -28,10 +28,19 @@ type Session struct {
 	// newest heads the list of the registrations that the task has not taken yet.
 	newest                     atomic.Pointer[Registration]
 	isRunning, isFetchingRoute atomic.Bool
+	sequence                   atomic.Uint64
+	// congestedRound is the latest renewal while IsCongested holds, and otherwise nil.
+	congestedRound atomic.Pointer[round]
 
-	// These belong to the task. registrations is ordered by number.
+	// registrations belongs to the task, and is ordered by number.
 	registrations []*Registration
-	sequence      uint64
+}
+
+// round is what RenewIfOverdue needs of the task's state.
+type round struct {
+	startTime time.Duration
+	minNumber uint64
+	nodeIDs   []uint64
 }
 
 // Registration stands for a transaction's contexts on the partitions that cover span.
@@ -58,6 +67,23 @@ func (s *Session) AllocateNumber() uint64 { return s.lastNumber.Add(1) }
 // IsIdle reports whether the task has ended.
 func (s *Session) IsIdle() bool { return !s.isRunning.Load() }
 
+// IsCongested reports whether so many transactions are open that a renewal may name ended ones too.
+func (s *Session) IsCongested() bool { return s.congestedRound.Load() != nil }
+
+// RenewIfOverdue renews all transactions if the task is late. now is the monotonic time. It does not block.
+func (s *Session) RenewIfOverdue(now time.Duration) {
+	last := s.congestedRound.Load()
+	if last == nil || now-last.startTime < RenewalInterval+minRenewalAge || !s.congestedRound.CompareAndSwap(last, &round{now - minRenewalAge, last.minNumber, last.nodeIDs}) {
+		return
+	}
+	request := &api.Request{Body: &api.Request_RenewLease{RenewLease: &api.RenewLease{
+		SessionId: s.id, Sequence: s.sequence.Add(1), RangeBounds: []uint64{last.minNumber, s.lastNumber.Load() + 1 - last.minNumber}, UsesDedicatedConnection: true,
+	}}}
+	for _, nodeID := range last.nodeIDs {
+		s.cluster.Router.SendOneWayToNode(nodeID, request)
+	}
+}
+
 // RegisterTransaction renews the transaction with number on span, until EndRenewals or deadline.
 func (s *Session) RegisterTransaction(number uint64, span *api.Descriptor, deadline time.Duration) *Registration {
 	entry := &Registration{number: number, span: span, startTime: s.cluster.Platform.GetMonotonicTime(), deadline: deadline}
@@ -81,6 +107,7 @@ func (s *Session) runRounds() {
 			s.renewLeases(roundTime)
 			continue
 		}
+		s.congestedRound.Store(nil)
 		// A registration that has seen the task running is in newest by now.
 		if s.isRunning.Store(false); s.newest.Load() == nil || !s.isRunning.CompareAndSwap(false, true) {
 			return
@@ -108,7 +135,16 @@ func (s *Session) updateRegistrations(now time.Duration) {
 // failover would make all clients dial the remaining nodes.
 func (s *Session) renewLeases(now time.Duration) {
 	c, isBusy := s.cluster, len(s.registrations) >= busyRegistrationCount
-	unanswered := c.Router.ExchangeWithNodes(c.Background, s.buildRenewals(now, isBusy), minRenewalAge)
+	renewals := s.buildRenewals(now, isBusy)
+	var congested *round
+	if len(s.registrations) >= api.MaxLeaseRanges {
+		congested = &round{startTime: now, minNumber: s.registrations[0].number}
+		for _, renewal := range renewals {
+			congested.nodeIDs = append(congested.nodeIDs, renewal.NodeID)
+		}
+	}
+	s.congestedRound.Store(congested)
+	unanswered := c.Router.ExchangeWithNodes(c.Background, renewals, minRenewalAge)
 	if isBusy || len(unanswered) == 0 {
 		return
 	}
@@ -125,15 +161,15 @@ func (s *Session) buildRenewals(now time.Duration, usesDedicatedConnection bool)
 	if len(partitions) == 0 {
 		return nil
 	}
-	s.sequence++
+	sequence := s.sequence.Add(1)
 	rangeBounds, renewalsByNode := encodeRanges(s.registrations), map[uint64]*api.RenewLease{}
 	for index := range partitions {
 		// The rotation lets each partition's route be checked in some round.
-		partition := partitions[(uint64(index)+s.sequence*api.MaxLeasePartitions)%uint64(len(partitions))]
+		partition := partitions[(uint64(index)+sequence*api.MaxLeasePartitions)%uint64(len(partitions))]
 		for _, nodeID := range partition.ListReplicas() {
 			renewal := renewalsByNode[nodeID]
 			if renewal == nil {
-				renewal = &api.RenewLease{SessionId: s.id, Sequence: s.sequence, RangeBounds: rangeBounds, UsesDedicatedConnection: usesDedicatedConnection}
+				renewal = &api.RenewLease{SessionId: s.id, Sequence: sequence, RangeBounds: rangeBounds, UsesDedicatedConnection: usesDedicatedConnection}
 				renewalsByNode[nodeID] = renewal
 				renewals = append(renewals, router.NodeRequest{NodeID: nodeID, Request: &api.Request{Body: &api.Request_RenewLease{RenewLease: renewal}}})
 			}

@@ -1,6 +1,7 @@
 package txnclient
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -102,4 +103,30 @@ func TestRenewalNamesAllDrivenTransactionsWithinItsLimit(t *testing.T) {
 		_, isGapNamed := table.GetRenewalAge(lease.Key{SessionID: 1, Number: 2}, 0)
 		require.Equal(t, count > api.MaxLeaseRanges, isGapNamed)
 	}
+}
+
+// lateSleeper delays the task of a Session, as a long run queue does.
+type lateSleeper struct{ *platformtest.Script }
+
+func (p lateSleeper) Sleep(ctx context.Context, duration time.Duration) error {
+	return p.Script.Sleep(ctx, duration+5*time.Second)
+}
+
+func TestRequestsRenewLeaseWhileTaskIsLate(t *testing.T) {
+	runSession(t, func(t *testing.T, script *platformtest.Script, session *Session, span *api.Descriptor) {
+		session.cluster.Platform = lateSleeper{script}
+		for range api.MaxLeaseRanges {
+			session.RegisterTransaction(session.AllocateNumber(), span, time.Minute)
+		}
+		time.Sleep(6 * time.Second)
+		script.TakeRenewals()
+		session.AllocateNumber()
+		for range 100 {
+			time.Sleep(RenewalInterval / 50)
+			session.RenewIfOverdue(script.GetMonotonicTime())
+		}
+		renewals := script.TakeRenewals()
+		require.Len(t, renewals, 2*3)
+		require.Equal(t, []uint64{1, api.MaxLeaseRanges + 1}, renewals[0].RangeBounds)
+	})
 }
