@@ -22,4 +22,3 @@ None of the rejected options was built.
 | `evacuate` | 74 ms | 148 ms in the drain of 296 ms; 256 ms just before it | 0.7 s |
 | `blackhole` | 110 ms | 1,990 ms; partial return 249, flapping 141, return 89 | 8.0 s |
 
-The simulator has scripted tests of the preference, but no random seeds with a policy and no planted bugs for it.

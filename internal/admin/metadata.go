@@ -103,18 +103,22 @@ func (a *Admin) readMetadata(ctx context.Context, key string) (*api.Value, error
 	return values[0], nil
 }
 
-func (a *Admin) readMetadataKeys(ctx context.Context, keys ...string) ([]*api.Value, error) {
-	read := &api.Read{}
-	for _, key := range keys {
-		read.Keys = append(read.Keys, []byte(key))
-	}
-	response, err := a.callMetadata(ctx, &api.Request{Body: &api.Request_Read{Read: read}})
-	if err != nil {
-		return nil, err
-	}
-	values := response.GetResult().GetValues()
-	if len(values) != len(keys) {
-		return nil, fmt.Errorf("read of metadata keys %q returned %d values, expected %d", keys, len(values), len(keys))
+// readMetadataKeys reads keys in order, in one request unless the leader answers only a prefix.
+func (a *Admin) readMetadataKeys(ctx context.Context, keys ...string) (values []*api.Value, err error) {
+	for len(values) < len(keys) {
+		read := &api.Read{}
+		for _, key := range keys[len(values):] {
+			read.Keys = append(read.Keys, []byte(key))
+		}
+		response, err := a.callMetadata(ctx, &api.Request{Body: &api.Request_Read{Read: read}})
+		if err != nil {
+			return nil, err
+		}
+		page := response.GetResult().GetValues()
+		if len(page) == 0 || len(page) > len(read.Keys) {
+			return nil, fmt.Errorf("read of metadata keys %q returned %d values, expected 1 to %d", read.Keys, len(page), len(read.Keys))
+		}
+		values = append(values, page...)
 	}
 	return values, nil
 }

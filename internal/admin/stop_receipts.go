@@ -23,7 +23,8 @@ func decodeProcessRecord(stored *api.Value, unsafeRecoveryCount uint64) (*api.Pr
 	return record, nil
 }
 
-// ListProcessRecords atomically reads the records of nodeIDs. The result has nil for a node without one.
+// ListProcessRecords reads the records of nodeIDs in that order, with no unsafe recovery between those that it returns.
+// The result has nil for a node without one.
 func (a *Admin) ListProcessRecords(ctx context.Context, nodeIDs []uint64) ([]*api.ProcessRecord, error) {
 	var keys []string
 	for _, id := range nodeIDs {

@@ -129,7 +129,7 @@ func (k *keeper) pollRecords(ctx context.Context, memberIDs, absentIDs []uint64)
 	return nil
 }
 
-// readRecords returns the records of nodeIDs at a time when this process is registered.
+// readRecords returns the records of nodeIDs after it has found this process registered.
 func (k *keeper) readRecords(ctx context.Context, nodeIDs []uint64) ([]*api.ProcessRecord, error) {
 	records, err := k.cluster.ListProcessRecords(ctx, append([]uint64{k.Process.NodeId}, nodeIDs...))
 	if err != nil {

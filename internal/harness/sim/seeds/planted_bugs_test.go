@@ -48,6 +48,7 @@ var plantedScenarios = []struct {
 	{"TestListedReaderSeeds", runListedReaderSeed, plantedListingBugs},
 	{"TestChangedStatementSeeds", runChangedStatementSeed, plantedStatementBugs},
 	{"TestReceiptSeeds", runReceiptSeed, plantedReceiptBugs},
+	{"TestRegionOutageSeeds", runRegionOutageSeed, plantedRegionBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},
