@@ -54,6 +54,10 @@ func MergeDiagnostics(parts []*Diagnostics, limit int) *Diagnostics {
 		merged.Waiters = append(merged.Waiters, part.GetWaiters()...)
 		merged.Holders = append(merged.Holders, part.GetHolders()...)
 		merged.SlowTransactions = append(merged.SlowTransactions, part.GetSlowTransactions()...)
+		merged.FeedLags = append(merged.FeedLags, part.GetFeedLags()...)
+		if part.GetBusiestKey().GetRequestsPerSecond() > merged.BusiestKey.GetRequestsPerSecond() {
+			merged.BusiestKey = part.BusiestKey
+		}
 		merged.Saturation = max(merged.Saturation, part.GetSaturation())
 		merged.MemoryFull = merged.MemoryFull || part.GetMemoryFull()
 	}

@@ -445,8 +445,12 @@ type Diagnostics struct {
 	LogLatencyUs int64 `protobuf:"varint,7,opt,name=log_latency_us,json=logLatencyUs,proto3" json:"log_latency_us,omitempty"`
 	// The entries, up to the ends of finished handoffs, that other healthy replicas lack.
 	HandoffBacklogEntryCount uint64 `protobuf:"varint,8,opt,name=handoff_backlog_entry_count,json=handoffBacklogEntryCount,proto3" json:"handoff_backlog_entry_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The key of the most requests during the last seconds, by a sample. Absent if none stands out.
+	BusiestKey *KeyLoad `protobuf:"bytes,650,opt,name=busiest_key,json=busiestKey,proto3" json:"busiest_key,omitempty"`
+	// The feeds that were read during the last 5 to 10 seconds, each possibly several times.
+	FeedLags      []*FeedLag `protobuf:"bytes,651,rep,name=feed_lags,json=feedLags,proto3" json:"feed_lags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Diagnostics) Reset() {
@@ -535,6 +539,133 @@ func (x *Diagnostics) GetHandoffBacklogEntryCount() uint64 {
 	return 0
 }
 
+func (x *Diagnostics) GetBusiestKey() *KeyLoad {
+	if x != nil {
+		return x.BusiestKey
+	}
+	return nil
+}
+
+func (x *Diagnostics) GetFeedLags() []*FeedLag {
+	if x != nil {
+		return x.FeedLags
+	}
+	return nil
+}
+
+type KeyLoad struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId       uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Key               []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	RequestsPerSecond float64                `protobuf:"fixed64,3,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *KeyLoad) Reset() {
+	*x = KeyLoad{}
+	mi := &file_diagnostics_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyLoad) ProtoMessage() {}
+
+func (x *KeyLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_diagnostics_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyLoad.ProtoReflect.Descriptor instead.
+func (*KeyLoad) Descriptor() ([]byte, []int) {
+	return file_diagnostics_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeyLoad) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *KeyLoad) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyLoad) GetRequestsPerSecond() float64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+// How far behind its partition's clock an answer has left a reader of a feed, at most.
+type FeedLag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FeedId        uint64                 `protobuf:"fixed64,1,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	LagUs         int64                  `protobuf:"varint,2,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedLag) Reset() {
+	*x = FeedLag{}
+	mi := &file_diagnostics_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedLag) ProtoMessage() {}
+
+func (x *FeedLag) ProtoReflect() protoreflect.Message {
+	mi := &file_diagnostics_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedLag.ProtoReflect.Descriptor instead.
+func (*FeedLag) Descriptor() ([]byte, []int) {
+	return file_diagnostics_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FeedLag) GetFeedId() uint64 {
+	if x != nil {
+		return x.FeedId
+	}
+	return 0
+}
+
+func (x *FeedLag) GetLagUs() int64 {
+	if x != nil {
+		return x.LagUs
+	}
+	return 0
+}
+
 var File_diagnostics_proto protoreflect.FileDescriptor
 
 const file_diagnostics_proto_rawDesc = "" +
@@ -587,7 +718,7 @@ const file_diagnostics_proto_rawDesc = "" +
 	" \x01(\fR\alockKey\x12!\n" +
 	"\fexecution_us\x18\v \x01(\x03R\vexecutionUs\x12\x17\n" +
 	"\aidle_us\x18\f \x01(\x03R\x06idleUs\x12%\n" +
-	"\x0ereplication_us\x18\r \x01(\x03R\rreplicationUs\"\xa8\x03\n" +
+	"\x0ereplication_us\x18\r \x01(\x03R\rreplicationUs\"\x90\x04\n" +
 	"\vDiagnostics\x12>\n" +
 	"\x0econtended_keys\x18\x01 \x03(\v2\x17.handoffdb.ContendedKeyR\rcontendedKeys\x124\n" +
 	"\awaiters\x18\x02 \x03(\v2\x1a.handoffdb.TransactionInfoR\awaiters\x124\n" +
@@ -599,7 +730,17 @@ const file_diagnostics_proto_rawDesc = "" +
 	"\vmemory_full\x18\x06 \x01(\bR\n" +
 	"memoryFull\x12$\n" +
 	"\x0elog_latency_us\x18\a \x01(\x03R\flogLatencyUs\x12=\n" +
-	"\x1bhandoff_backlog_entry_count\x18\b \x01(\x04R\x18handoffBacklogEntryCountB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x1bhandoff_backlog_entry_count\x18\b \x01(\x04R\x18handoffBacklogEntryCount\x124\n" +
+	"\vbusiest_key\x18\x8a\x05 \x01(\v2\x12.handoffdb.KeyLoadR\n" +
+	"busiestKey\x120\n" +
+	"\tfeed_lags\x18\x8b\x05 \x03(\v2\x12.handoffdb.FeedLagR\bfeedLags\"n\n" +
+	"\aKeyLoad\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x01R\x11requestsPerSecond\"9\n" +
+	"\aFeedLag\x12\x17\n" +
+	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x15\n" +
+	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUsB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_diagnostics_proto_rawDescOnce sync.Once
@@ -613,23 +754,27 @@ func file_diagnostics_proto_rawDescGZIP() []byte {
 	return file_diagnostics_proto_rawDescData
 }
 
-var file_diagnostics_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_diagnostics_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_diagnostics_proto_goTypes = []any{
 	(*TransactionInfo)(nil), // 0: handoffdb.TransactionInfo
 	(*ContendedKey)(nil),    // 1: handoffdb.ContendedKey
 	(*SlowTransaction)(nil), // 2: handoffdb.SlowTransaction
 	(*Diagnostics)(nil),     // 3: handoffdb.Diagnostics
+	(*KeyLoad)(nil),         // 4: handoffdb.KeyLoad
+	(*FeedLag)(nil),         // 5: handoffdb.FeedLag
 }
 var file_diagnostics_proto_depIdxs = []int32{
 	1, // 0: handoffdb.Diagnostics.contended_keys:type_name -> handoffdb.ContendedKey
 	0, // 1: handoffdb.Diagnostics.waiters:type_name -> handoffdb.TransactionInfo
 	0, // 2: handoffdb.Diagnostics.holders:type_name -> handoffdb.TransactionInfo
 	2, // 3: handoffdb.Diagnostics.slow_transactions:type_name -> handoffdb.SlowTransaction
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: handoffdb.Diagnostics.busiest_key:type_name -> handoffdb.KeyLoad
+	5, // 5: handoffdb.Diagnostics.feed_lags:type_name -> handoffdb.FeedLag
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_diagnostics_proto_init() }
@@ -643,7 +788,7 @@ func file_diagnostics_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_diagnostics_proto_rawDesc), len(file_diagnostics_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -35,5 +37,43 @@ func TestConsoleNamesBusiestPartitionAndKey(t *testing.T) {
 	page.setViewportWidth(360)
 	require.Equal(t, true, page.evaluateScript(`document.documentElement.scrollWidth <= innerWidth`))
 	require.Equal(t, 0.0, page.evaluateScript(`document.querySelectorAll("b").length`))
+	require.Empty(t, page.errors)
+}
+
+func TestConsoleNamesMostRequestedKeyWithoutLockWaits(t *testing.T) {
+	chromium := findChromium(t)
+	c := startCluster(t)
+	page := c.openPage(chromium, "http://"+c.Nodes[0].HTTPAddress)
+	page.waitForText("#requested-key-card", "no key stands out")
+	load := c.startLoad(2, func(name string) error {
+		return c.store.Apply(c.ctx, client.Put([]byte("order/"+name), nil), client.Add([]byte("shop/<b>"), 1))
+	})
+	defer load.stop()
+	page.waitForText("#requested-key-card", `"shop/<b>"\s+partition 2; about [1-9][\d,]* requests/s`)
+	require.Empty(t, page.errors)
+}
+
+func TestConsoleShowsLastBackupAndLagOfEachFeed(t *testing.T) {
+	chromium := findChromium(t)
+	c := startCluster(t)
+	page := c.openPage(chromium, "http://"+c.Nodes[0].HTTPAddress)
+	page.waitForText("#backup-card", `never\s+no archive is running`)
+	c.runCommand("backup", "create", filepath.Join(t.TempDir(), "backup"))
+	page.waitForText("#backup-card", `\d s ago\s+no archive is running`)
+	c.runArchiveCommand("start", t.TempDir())
+	page.waitForText("#backup-card", `\d s ago\s+the archive lags by \d+ s`)
+
+	c.runCommand("feed", "create", "ledger", "", "")
+	c.runCommand("feed", "create", "unread", "", "")
+	reader := c.newCommand("feed", "read", "ledger")
+	c.requireSuccess(reader.Start())
+	defer func() { _, _ = reader.Process.Kill(), reader.Wait() }()
+	page.waitForText("#feeds-card", `2\s+ledger: [\d.]+ [µm]?s\s+unread: no reader$`)
+	page.setViewportWidth(360)
+	require.Equal(t, true, page.evaluateScript(`document.documentElement.scrollWidth <= innerWidth`))
+
+	c.requireSuccess(errors.Join(c.Kill(2), c.Kill(3)))
+	page.waitForText("#backup-card", `–\s+the metadata partition does not answer`)
+	page.waitForText("#feeds-card", `–\s+the metadata partition does not answer`)
 	require.Empty(t, page.errors)
 }

@@ -30,8 +30,8 @@ type Overview struct {
 	// Policy is nil for the default.
 	Policy     *api.ClusterPolicy
 	Violations []ViolationSummary
-	// ContendedKeys has the longest total wait first. It is empty unless the query has a DiagnosticsLimit.
-	ContendedKeys []*api.ContendedKey
+	// Diagnostics merges those of all nodes. It is empty unless the query has a DiagnosticsLimit.
+	Diagnostics *api.Diagnostics
 }
 
 // GetOverview sends query to every node. It needs no leader. It waits 2 seconds for a
@@ -193,13 +193,14 @@ func (s *Survey) buildOverview(nodes []*api.NodeInfo, leaders map[uint64]*api.Re
 	slices.SortFunc(overview.Partitions, func(a, b PartitionSummary) int {
 		return bytes.Compare(a.Route.Partition.Start, b.Route.Partition.Start)
 	})
+	var diagnostics []*api.Diagnostics
 	for _, node := range nodes {
 		summary := summarizeNode(node, s.Nodes[node.Id], s.Failures[node.Id])
 		summary.LeaderCount = leaderCounts[node.Id]
 		overview.Nodes = append(overview.Nodes, summary)
-		overview.ContendedKeys = append(overview.ContendedKeys, s.diagnostics[node.Id].GetContendedKeys()...)
+		diagnostics = append(diagnostics, s.diagnostics[node.Id])
 	}
-	overview.ContendedKeys = api.MergeContendedKeys(overview.ContendedKeys, len(overview.ContendedKeys))
+	overview.Diagnostics = api.MergeDiagnostics(diagnostics, api.MaxDiagnosticsLimit)
 	overview.Policy = s.getPolicy()
 	overview.addViolations(nodes)
 	return overview

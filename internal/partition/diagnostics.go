@@ -26,6 +26,7 @@ func (s *ReplicaStore) CollectDiagnostics(limit int, done func(*api.Diagnostics)
 		}
 		results[index] = w.resources.CollectDiagnostics(managers, limit)
 		results[index].Saturation = w.permits.GetSaturation()
+		results[index].BusiestKey, results[index].FeedLags = w.loadSampler.FindBusiestKey(w.loop.Now()), w.resources.Feeds.ListLags(w.loop.Now())
 		finished()
 	}, func() { done(api.MergeDiagnostics(results, limit)) })
 }

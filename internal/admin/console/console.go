@@ -42,6 +42,8 @@ var files embed.FS
 type Cluster interface {
 	GetOverview(ctx context.Context, query *api.GetNodeStatus) (*admin.Overview, error)
 	GetLeaderStatuses(ctx context.Context, routes []*api.Route) (map[uint64]*api.ReplicaStatus, error)
+	GetBackupStatus(ctx context.Context) (*admin.BackupStatus, error)
+	ListFeeds(ctx context.Context) ([]*api.Feed, error)
 }
 
 type console struct {
@@ -53,8 +55,8 @@ type console struct {
 	// pollErr is the result of the latest poll.
 	pollErr error
 	// nextPollTime is the earliest start of the next poll, unless isPolling.
-	nextPollTime time.Time
-	isPolling    bool
+	nextPollTime                time.Time
+	isPolling, isPollingCatalog bool
 	// nextSizePollTime is the earliest start of the next pollSizes.
 	nextSizePollTime time.Time
 	idleTimer        *time.Timer
@@ -136,6 +138,10 @@ func (c *console) startPollIfDue() <-chan struct{} {
 			return
 		}
 		c.model.applyOverview(startTime, overview)
+		if !c.isPollingCatalog {
+			c.isPollingCatalog = true
+			go c.pollCatalog(overview)
+		}
 		if now := time.Now(); !now.Before(c.nextSizePollTime) {
 			c.nextSizePollTime = now.Add(pollsPerSizePoll * interval)
 			go c.pollSizes(overview, c.nextSizePollTime)

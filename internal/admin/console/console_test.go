@@ -76,6 +76,12 @@ func (c *fakeCluster) GetOverview(_ context.Context, query *api.GetNodeStatus) (
 	return overview, nil
 }
 
+func (*fakeCluster) GetBackupStatus(context.Context) (*admin.BackupStatus, error) {
+	return &admin.BackupStatus{Record: &api.ArchiveRecord{}}, nil
+}
+
+func (*fakeCluster) ListFeeds(context.Context) ([]*api.Feed, error) { return nil, nil }
+
 // GetLeaderStatuses reports 1,000 bytes for every partition.
 func (c *fakeCluster) GetLeaderStatuses(_ context.Context, routes []*api.Route) (map[uint64]*api.ReplicaStatus, error) {
 	time.Sleep(c.sizeDelay)

@@ -23,14 +23,31 @@ type keyView struct {
 
 // findBusiestKey returns the key with the longest total wait, or nil if no key has had a waiter.
 func (m *model) findBusiestKey() *keyView {
-	if len(m.overview.ContendedKeys) == 0 {
+	if len(m.overview.Diagnostics.GetContendedKeys()) == 0 {
 		return nil
 	}
-	key := m.overview.ContendedKeys[0]
+	key := m.overview.Diagnostics.GetContendedKeys()[0]
 	return &keyView{
 		Key: strconv.Quote(string(key.Key)), PartitionID: key.PartitionId,
 		WaitCount: key.WaitCount, WaitMilliseconds: float64(key.WaitUs) / 1000, RefusalCount: key.RefusalCount,
 	}
+}
+
+// requestedKeyView describes the key of the most requests during the last seconds.
+type requestedKeyView struct {
+	// Key is quoted.
+	Key               string  `json:"key"`
+	PartitionID       uint64  `json:"partition,string"`
+	RequestsPerSecond float64 `json:"requests_per_second"`
+}
+
+// findRequestedKey returns nil if no key stands out.
+func (m *model) findRequestedKey() *requestedKeyView {
+	key := m.overview.Diagnostics.GetBusiestKey()
+	if key == nil {
+		return nil
+	}
+	return &requestedKeyView{strconv.Quote(string(key.Key)), key.PartitionId, key.RequestsPerSecond}
 }
 
 // findBusiestPartition returns the partition with the highest commit rate, or nil if all are idle.

@@ -24,6 +24,7 @@ type model struct {
 	changes  []leaderChange
 	timeline timeline
 	sizes    partitionSizes
+	catalog  catalog
 }
 
 type leaderChange struct {

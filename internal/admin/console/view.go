@@ -54,23 +54,28 @@ func parseSelection(query url.Values) selection {
 // view holds IDs as strings, since they can exceed the integers of JavaScript.
 type view struct {
 	// AgeMilliseconds is the time since the start of the poll.
-	AgeMilliseconds  int64                    `json:"age_ms"`
-	Nodes            []nodeView               `json:"nodes"`
-	Metadata         partitionView            `json:"metadata"`
-	PartitionCount   int                      `json:"partition_count"`
-	UnavailableCount int                      `json:"unavailable_count"`
-	UnwritableCount  int                      `json:"unwritable_count"`
-	MatchCount       int                      `json:"match_count"`
-	PageIndex        int                      `json:"page"`
-	PageSize         int                      `json:"page_size"`
-	Partitions       []partitionView          `json:"partitions"`
-	Lookup           *lookupView              `json:"lookup"`
-	Samples          []sample                 `json:"samples"`
-	Changes          []leaderChange           `json:"changes"`
-	BusiestPartition *partitionView           `json:"busiest_partition"`
-	BusiestKey       *keyView                 `json:"busiest_key"`
-	Policy           string                   `json:"policy"`
-	Violations       []admin.ViolationSummary `json:"policy_violations"`
+	AgeMilliseconds  int64             `json:"age_ms"`
+	Nodes            []nodeView        `json:"nodes"`
+	Metadata         partitionView     `json:"metadata"`
+	PartitionCount   int               `json:"partition_count"`
+	UnavailableCount int               `json:"unavailable_count"`
+	UnwritableCount  int               `json:"unwritable_count"`
+	MatchCount       int               `json:"match_count"`
+	PageIndex        int               `json:"page"`
+	PageSize         int               `json:"page_size"`
+	Partitions       []partitionView   `json:"partitions"`
+	Lookup           *lookupView       `json:"lookup"`
+	Samples          []sample          `json:"samples"`
+	Changes          []leaderChange    `json:"changes"`
+	BusiestPartition *partitionView    `json:"busiest_partition"`
+	BusiestKey       *keyView          `json:"busiest_key"`
+	RequestedKey     *requestedKeyView `json:"requested_key"`
+	// Backup is nil, and Feeds is empty, until the metadata partition has answered. CatalogError then says why it has not.
+	Backup       *backupView              `json:"backup"`
+	Feeds        []feedView               `json:"feeds"`
+	CatalogError string                   `json:"catalog_error"`
+	Policy       string                   `json:"policy"`
+	Violations   []admin.ViolationSummary `json:"policy_violations"`
 	// SelectedNodeID is the node whose partitions are listed, or 0. It need not be a member.
 	SelectedNodeID uint64 `json:"selected_node,string"`
 	// SelectionError describes the parameters that were ignored.
@@ -119,8 +124,12 @@ func (m *model) getView(selection selection) *view {
 		Policy: m.overview.Policy.Describe(), Violations: m.overview.Violations,
 		AgeMilliseconds: time.Since(m.time).Milliseconds(), Metadata: m.newPartitionView(m.overview.Metadata, ""), PartitionCount: len(partitions),
 		PageSize: pageSize, Partitions: []partitionView{}, Samples: m.timeline.listSamples(), Changes: append([]leaderChange{}, m.changes...),
-		BusiestPartition: m.findBusiestPartition(), BusiestKey: m.findBusiestKey(),
+		BusiestPartition: m.findBusiestPartition(), BusiestKey: m.findBusiestKey(), RequestedKey: m.findRequestedKey(),
+		Backup: m.catalog.getBackupView(time.Now()), Feeds: m.catalog.listFeedViews(m.overview.Diagnostics.GetFeedLags()),
 		SelectedNodeID: selection.nodeID, SelectionError: strings.Join(selection.errors, "; "),
+	}
+	if m.catalog.err != nil {
+		result.CatalogError = m.catalog.err.Error()
 	}
 	for _, node := range m.overview.Nodes {
 		result.Nodes = append(result.Nodes, nodeView{node, node.ID, node.Status != nil, node.Status.GetResidentBytes(), m.drainTotals[node.ID]})

@@ -9,6 +9,7 @@ package loadsample
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -118,17 +119,32 @@ func (s *sample) addKey(key []byte) {
 	s.hasKey = true
 }
 
-// GetLoad returns the load of the ranges that the loop still leads. getLedPartition returns
-// nil for any other partition. Finding split keys takes about 0.1 ms each.
-func (s *Sampler) GetLoad(now time.Duration, findsSplitKeys bool, getLedPartition func(id uint64) *api.Descriptor) *api.LoopLoad {
-	duration := window
-	if len(s.ring) == ringLength {
-		duration = min(duration, max(now-s.ring[s.nextIndex].time, time.Millisecond))
+// getDuration returns the time that listRecent covers.
+func (s *Sampler) getDuration(now time.Duration) time.Duration {
+	if len(s.ring) < ringLength {
+		return window
 	}
+	return min(window, max(now-s.ring[s.nextIndex].time, time.Millisecond))
+}
+
+// listRecent yields the samples with keys, the oldest first.
+func (s *Sampler) listRecent(now time.Duration) iter.Seq[*sample] {
+	return func(yield func(*sample) bool) {
+		for offset := range s.ring {
+			if recent := &s.ring[(s.nextIndex+offset)%len(s.ring)]; recent.hasKey && now-recent.time <= window && !yield(recent) {
+				return
+			}
+		}
+	}
+}
+
+// GetLoad returns the load of the ranges that the loop still leads. getLedPartition returns
+// nil for any other partition.
+func (s *Sampler) GetLoad(now time.Duration, findsSplitKeys bool, getLedPartition func(id uint64) *api.Descriptor) *api.LoopLoad {
+	duration := s.getDuration(now)
 	load, samplesByID, ratesByID := &api.LoopLoad{}, map[uint64][]*sample{}, map[uint64]float64{}
-	for offset := range s.ring {
-		recent := &s.ring[(s.nextIndex+offset)%len(s.ring)]
-		if id := recent.partitionID; recent.hasKey && now-recent.time <= window && getLedPartition(id).GetRangeGeneration() == recent.rangeGeneration {
+	for recent := range s.listRecent(now) {
+		if id := recent.partitionID; getLedPartition(id).GetRangeGeneration() == recent.rangeGeneration {
 			rate := float64(recent.weight) / duration.Seconds()
 			samplesByID[id] = append(samplesByID[id], recent)
 			ratesByID[id] += rate

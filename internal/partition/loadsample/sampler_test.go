@@ -95,3 +95,23 @@ func BenchmarkSampleRequest(b *testing.B) {
 		}
 	}
 }
+
+func TestBusiestKeyNeedsRepeatedSamples(t *testing.T) {
+	const requestCount, interval = 20_000, 200 * time.Microsecond
+	for hotPeriod, expected := range map[int]string{requestCount: "", 10: "account/999999"} {
+		var sampler Sampler
+		for index := range requestCount {
+			request := newRead(index)
+			if index%hotPeriod == 0 {
+				request = newRead(index, 999_999)
+			}
+			if sampler.IsDue() {
+				sampler.AddSample(request, testPartition, time.Duration(index)*interval)
+			}
+		}
+		actual := sampler.FindBusiestKey(requestCount * interval)
+		if string(actual.GetKey()) != expected || actual != nil && math.Abs(actual.RequestsPerSecond-500) > 250 {
+			t.Errorf("the busiest key is {%v}, expected %q with about 500 requests/s", actual, expected)
+		}
+	}
+}

@@ -87,16 +87,18 @@ func (s *Service) startRead(call service.Call) {
 func (s *Service) respondWithPages(call service.Call, response *api.Response) {
 	retry := s.leader.SkipIfFrozen(func() { s.respondWithPages(call, s.openRead(call.GetRequest().GetReadChanges())()) })
 	if byteCount := response.SizeVT(); byteCount < api.LargeMessageBytes || call.ReserveResult(byteCount, retry) {
-		s.recordLag(response.ChangePages)
+		s.recordLag(call.GetRequest().GetReadChanges().FeedId, response.ChangePages)
 		call.Respond(response)
 	}
 }
 
-func (s *Service) recordLag(result *api.ChangePages) {
+func (s *Service) recordLag(feedID uint64, result *api.ChangePages) {
 	for _, page := range result.Pages {
 		if page.NextPosition != nil {
 			s.leader.Metrics.Increment(metrics.FeedPages)
-			s.leader.Metrics.Add(metrics.FeedLagMicroseconds, time.Duration(max(result.MaxClock-page.NextPosition.Timestamp, 0)).Microseconds())
+			lag := time.Duration(max(result.MaxClock-page.NextPosition.Timestamp, 0))
+			s.leader.Metrics.Add(metrics.FeedLagMicroseconds, lag.Microseconds())
+			s.Registry.lags.recordLag(feedID, lag, s.leader.Loop.Now())
 		}
 	}
 }

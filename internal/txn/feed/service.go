@@ -35,6 +35,7 @@ type Registry struct {
 	// LoopCount is the number of the node's event loops.
 	LoopCount             int
 	servicesByPartitionID map[uint64]*Service
+	lags                  lagMeter
 }
 
 // Dependencies are what a Service uses besides its Leadership.

@@ -4,7 +4,7 @@ import { createTemplate, getElement, updateChildren } from "./dom.js";
 import { formatLatency, formatTime, setSamples } from "./timeline.js";
 
 /** @import { Content, Template } from "./dom.js" */
-/** @import { LookupView, NodeView, PartitionView, View } from "./types.js" */
+/** @import { BackupView, FeedView, LookupView, NodeView, PartitionView, View } from "./types.js" */
 
 /** @type {(count: number) => string} */
 const formatCount = (count) => Math.round(count).toLocaleString("en");
@@ -41,13 +41,50 @@ function formatBytes(byteCount) {
  * @param {View} view
  * @returns {void}
  */
-function renderBusiest({ busiest_partition: partition, busiest_key: key }) {
+function renderBusiest({ busiest_partition: partition, busiest_key: key, requested_key: requested }) {
   const meanWait = key?.wait_ms ? ` of ${formatLatency(key.wait_ms / Math.max(key.wait_count, 1))} on average` : "";
   updateChildren(getElement("busiest"), [
     createCard("busiest-partition", "Busiest partition, by commits", partition ? `Partition ${partition.id}` : "–", !partition ? "no commits reported" :
       `${formatRate(partition.commits_per_second)} commits/s; leader: ${formatLeader(partition)}; first key: ${partition.start}`),
+    createCard("requested-key", "Busiest key, by requests", requested ? createTemplate("div", { class: "key" }, requested.key) : "–",
+      requested ? `partition ${requested.partition}; about ${formatRate(+requested.requests_per_second.toPrecision(2))} requests/s` : "no key stands out"),
     createCard("busiest-key", "Busiest key, by lock waits in the last 5 to 10 s", key ? createTemplate("div", { class: "key" }, key.key) : "–",
       key ? `partition ${key.partition}; ${formatCount(key.wait_count)} waits${meanWait}, ${formatCount(key.refusal_count)} refused` : "no lock waits reported"),
+  ]);
+}
+
+/**
+ * @param {number} seconds
+ * @returns {string}
+ */
+function formatAge(seconds) {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  if (seconds < 2 * 3600) return `${Math.round(seconds / 60)} min`;
+  return seconds < 2 * 86400 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86400)} days`;
+}
+
+/**
+ * @param {BackupView} backup
+ * @returns {string}
+ */
+function describeArchive({ archiving, archive_lag_s: lag, archive_error: error }) {
+  if (!archiving) return "no archive is running";
+  return (lag === null ? "the archive awaits its first base copy" : `the archive lags by ${formatAge(lag)}`) + (error && `: ${error}`);
+}
+
+/** @type {(feed: FeedView) => string} */
+const describeFeed = ({ name, lag_ms: lag }) => `${name}: ${lag === null ? "no reader" : lag < 10_000 ? formatLatency(lag) : formatAge(lag / 1000)}`;
+
+/**
+ * @param {View} view
+ * @returns {void}
+ */
+function renderBackups({ backup, feeds, catalog_error: error }) {
+  const reason = error ? `the metadata partition does not answer: ${error}` : "loading";
+  updateChildren(getElement("backups"), [
+    createCard("backup", "Last backup", !backup ? "–" : backup.age_s === null ? "never" : `${formatAge(backup.age_s)} ago`,
+      backup ? describeArchive(backup) : reason, Boolean(backup?.archive_error)),
+    createCard("feeds", "Feeds, with the lag of their slowest readers", backup ? formatCount(feeds.length) : "–", backup ? feeds.map(describeFeed).join("\n") : reason),
   ]);
 }
 
@@ -190,6 +227,7 @@ function renderChanges({ changes, metadata }) {
 export function renderView(view) {
   renderSummary(view);
   renderBusiest(view);
+  renderBackups(view);
   renderNodes(view.nodes, view.selected_node);
   renderSelection(view);
   renderPartitions(view);

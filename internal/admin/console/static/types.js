@@ -7,6 +7,7 @@
  *   unavailable_count: number, unwritable_count: number, match_count: number, page: number, page_size: number,
  *   partitions: PartitionView[], lookup: LookupView | null, samples: Sample[], changes: LeaderChange[],
  *   policy: string, policy_violations: {message: string}[] | null,
+ *   requested_key: RequestedKeyView | null, backup: BackupView | null, feeds: FeedView[], catalog_error: string,
  *   busiest_partition: PartitionView | null, busiest_key: KeyView | null, selected_node: string, selection_error: string}} View
  *
  * @typedef {{id: string, address: string, zone?: string, state: string, reachable: boolean, leader_count: number,
@@ -17,6 +18,12 @@
  *   open_transactions: number, detail: string, commits_per_second: number | null, size_bytes: number | null}} PartitionView
  *
  * @typedef {{key: string, partition: string, wait_count: number, wait_ms: number, refusal_count: number}} KeyView
+ *
+ * @typedef {{key: string, partition: string, requests_per_second: number}} RequestedKeyView
+ *
+ * @typedef {{age_s: number | null, archive_lag_s: number | null, archiving: boolean, archive_error: string}} BackupView
+ *
+ * @typedef {{name: string, lag_ms: number | null}} FeedView
  *
  * @typedef {{partition: PartitionView | null, end: string, error: string}} LookupView
  *
