@@ -18,6 +18,8 @@ const (
 	// maxUnappliedBytes is the size of a leader's unapplied entries at which further
 	// proposals wait. It bounds one record of the node's log, and the entries of one turn.
 	maxUnappliedBytes = 32 << 20
+	// maxRetainedCount bounds the capacity that an empty queue keeps.
+	maxRetainedCount = 64
 )
 
 var errEntryTooLarge = errors.New("log entry exceeds api.MaxEntryBytes")
@@ -96,7 +98,12 @@ func (q *Queue) ObserveLastApply(observe func()) {
 // it must be decoded from that entry. The caller runs applied, if any, afterwards.
 func (q *Queue) PopProposal() (command *logpb.Command, applied func(storage.Effects)) {
 	first := q.proposals[0]
-	q.proposals[0], q.proposals = pendingProposal{}, q.proposals[1:]
+	// The last one leaves its capacity to the next, which usually finds the queue empty.
+	if q.proposals[0] = (pendingProposal{}); len(q.proposals) == 1 && cap(q.proposals) <= maxRetainedCount {
+		q.proposals = q.proposals[:0]
+	} else {
+		q.proposals = q.proposals[1:]
+	}
 	q.batcher.window.RecordApply(first.time)
 	return first.command, first.applied
 }
@@ -165,7 +172,10 @@ func (q *Queue) SubmitBatch(unappliedBytes int, propose func([]raftlog.Entry)) e
 		return nil
 	}
 	q.batcher.releaseBuffer(q.encoded)
-	q.unsubmitted, q.encoded = nil, nil
+	clear(q.unsubmitted)
+	if q.unsubmitted, q.encoded = q.unsubmitted[:0], nil; cap(q.unsubmitted) > maxRetainedCount {
+		q.unsubmitted = nil
+	}
 	return nil
 }
 

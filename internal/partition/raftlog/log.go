@@ -115,7 +115,11 @@ func (l *Log) compact(index uint64) {
 	}
 	count := index - l.baseIndex
 	l.baseOffset, l.baseTerm, l.baseIndex = l.getOffset(index), l.GetTerm(index), index
-	l.entries, l.endOffsets = slices.Clone(l.entries[count:]), slices.Clone(l.endOffsets[count:])
+	// A log that refills would otherwise grow its arrays in several steps, and copy them in each.
+	const maxSpareCount = 64
+	capacity := len(l.entries) - int(count) + min(int(count), maxSpareCount)
+	l.entries = append(make([]Entry, 0, capacity), l.entries[count:]...)
+	l.endOffsets = append(make([]int, 0, capacity), l.endOffsets[count:]...)
 }
 
 // findIndexForSize returns the lowest index above which at most byteCount bytes lie.
@@ -124,13 +128,14 @@ func (l *Log) findIndexForSize(byteCount int) uint64 {
 	return min(l.baseIndex+uint64(position)+1, l.GetLastIndex())
 }
 
-// makeRecord returns the disk record of the hard state and entries.
-func (l *Log) makeRecord(partitionID uint64, entries []Entry) *logpb.LogRecord {
-	record := &logpb.LogRecord{PartitionId: partitionID, Term: l.Term, Vote: l.Vote, Commit: l.Commit, Marked: l.HasLostData, Progress: l.Progress, RecoveryCount: &l.RecoveryCount}
+// makeRecord returns the disk record of the hard state and entries, in the buffers of w.
+func (l *Log) makeRecord(w *writer, partitionID uint64, entries []Entry) *logpb.LogRecord {
+	record := &w.record
+	*record = logpb.LogRecord{PartitionId: partitionID, Term: l.Term, Vote: l.Vote, Commit: l.Commit, Marked: l.HasLostData, Progress: l.Progress, RecoveryCount: &l.RecoveryCount}
 	record.DivergedGeneration = l.DivergedGeneration
 	record.IsUnconfirmedCopy, record.HasDroppedTail, record.CopyId = l.IsUnconfirmedCopy, l.HasDroppedTail, l.CopyID
 	if len(entries) > 0 {
-		record.FirstIndex, record.Entries = entries[0].Index, EncodeEntries(entries)
+		record.FirstIndex, record.Entries = entries[0].Index, w.entries.encodeEntries(entries)
 		record.PreviousTerm = l.GetTerm(record.FirstIndex - 1)
 	}
 	return record

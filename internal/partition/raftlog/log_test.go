@@ -43,12 +43,12 @@ func TestReplayRestoresLog(t *testing.T) {
 				entries := newEntries(previous+1, added...)
 				log.AppendEntries(entries)
 				terms, log.Commit = append(terms[:previous+1], added...), drawIndex(log.Commit, log.GetLastIndex())
-				records = append(records, log.makeRecord(1, entries))
+				records = append(records, log.makeRecord(&writer{}, 1, entries))
 			},
 			"compact": func(*rapid.T) { log.compact(drawIndex(1, durableIndex)) },
 			"checkpoint": func(*rapid.T) {
 				truncatableCount, durableIndex = len(records), drawIndex(durableIndex, log.Commit)
-				records = append(records, log.makeRecord(1, log.ListAfter(durableIndex)))
+				records = append(records, log.makeRecord(&writer{}, 1, log.ListAfter(durableIndex)))
 			},
 			"": func(t *rapid.T) {
 				replayed, applied := &Log{}, drawIndex(durableIndex, log.Commit)

@@ -70,7 +70,7 @@ func (l *Log) WriteRecord(entries []Entry) { l.queueRecord(entries, false) }
 func (l *Log) WriteReset() { l.queueRecord(nil, true) }
 
 func (l *Log) queueRecord(entries []Entry, resetsLog bool) {
-	record := l.makeRecord(l.retained.partitionID, entries)
+	record := l.makeRecord(&l.store.writer, l.retained.partitionID, entries)
 	record.ReplicatedIndex, record.ResetLog = l.ReplicatedIndex, resetsLog
 	l.syncCount, l.recordTickCount = l.store.writer.writeRecord(record), 0
 }
@@ -102,7 +102,7 @@ func (l *Log) CallAfterSync(callback func()) {
 
 // WriteHardState queues a record of log, which is not open.
 func (s *Store) WriteHardState(partitionID uint64, log *Log) {
-	s.writer.writeRecord(log.makeRecord(partitionID, nil))
+	s.writer.writeRecord(log.makeRecord(&s.writer, partitionID, nil))
 }
 
 // CallAfterSync runs callback once the records of all logs are durable, which may be at once.

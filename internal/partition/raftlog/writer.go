@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"slices"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
@@ -15,24 +17,30 @@ type writer struct {
 	// postSync is allocated once, instead of for each batch.
 	postSync func()
 
-	batch      logpb.LogBatch
-	batchBytes int
-	buffer     []byte
+	// batch is the encoded logpb.LogBatch of the queued records.
+	batch []byte
+	// record and entries are reused for each record, and single has only record.
+	record  logpb.LogRecord
+	entries entryEncoder
+	single  logpb.LogBatch
 	// callbacks wait for batch, and submitted[i] for the i-th unsynced batch.
-	callbacks []func()
-	submitted [][]func()
+	callbacks      []func()
+	submitted      [][]func()
+	spareCallbacks []func()
 	// syncedCount is the number of batches that are durable.
 	syncedCount uint64
 }
 
 // writeRecord queues record, and returns the syncedCount at which it is durable.
+// It encodes the record at once, while its log is in the CPU's cache. Concatenated batches are one batch.
 func (w *writer) writeRecord(record *logpb.LogRecord) uint64 {
-	if w.batchBytes > maxBatchBytes {
+	if len(w.batch) > maxBatchBytes {
 		w.submitRecords()
 	}
-	w.batch.Records = append(w.batch.Records, record)
+	w.single.Records = append(w.single.Records[:0], record)
+	w.batch = api.MustAppend(w.batch, &w.single)
 	for _, entry := range record.Entries {
-		w.batchBytes += len(entry.Data)
+		entry.Data = nil
 	}
 	return w.syncedCount + uint64(len(w.submitted)) + 1
 }
@@ -40,7 +48,7 @@ func (w *writer) writeRecord(record *logpb.LogRecord) uint64 {
 // callAfterSync runs callback once all queued records are durable.
 func (w *writer) callAfterSync(callback func()) {
 	switch last := len(w.submitted) - 1; {
-	case len(w.batch.Records) > 0:
+	case len(w.batch) > 0:
 		w.callbacks = append(w.callbacks, callback)
 	case last >= 0:
 		w.submitted[last] = append(w.submitted[last], callback)
@@ -51,24 +59,25 @@ func (w *writer) callAfterSync(callback func()) {
 
 // submitRecords appends the queued records to the node's log.
 func (w *writer) submitRecords() {
-	if len(w.batch.Records) == 0 {
+	if len(w.batch) == 0 {
 		return
 	}
-	w.buffer = api.MustAppend(w.buffer[:0], &w.batch)
+	batch := w.batch
 	w.submitted = append(w.submitted, w.callbacks)
-	clear(w.batch.Records)
-	w.batch.Records, w.batchBytes, w.callbacks = w.batch.Records[:0], 0, nil
-	w.appendBatch(w.buffer, w.postSync)
-	if cap(w.buffer) > maxBatchBytes {
-		w.buffer = nil
+	w.batch, w.callbacks, w.spareCallbacks = batch[:0], w.spareCallbacks, nil
+	if cap(batch) > maxBatchBytes {
+		w.batch = nil
 	}
+	w.appendBatch(batch, w.postSync)
 }
 
 func (w *writer) handleSync() {
 	callbacks := w.submitted[0]
-	w.submitted[0], w.submitted = nil, w.submitted[1:]
+	w.submitted = slices.Delete(w.submitted, 0, 1)
 	w.syncedCount++
 	for _, callback := range callbacks {
 		callback()
 	}
+	clear(callbacks)
+	w.spareCallbacks = callbacks[:0]
 }

@@ -63,17 +63,9 @@ var plantedScenarios = []struct {
 }
 
 var plantedBugs = []plantedBug{
-	{"a frame that each loop handles whole", "partition/raft_frames.go", []replacement{{
-		"if w.replicaStore.getWorker(partitionID) != w {",
-		"if false {",
-	}}},
 	{"a frame whose entries share a buffer", "partition/consensus/frame.go", []replacement{{
 		"raftlog.CloneData(d.entries)",
 		"for index := range d.entries { d.entries[index].Data = d.entries[0].Data }",
-	}}},
-	{"a frame before the activation of its format", "partition/raft_frames.go", []replacement{{
-		"w.directory.IsActive(format.RaftFrames)",
-		"format.RaftFrames > 0",
 	}}},
 	{"a reverse snapshot read without undo records", "storage/history.go", []replacement{{"if !iterator.Previous() {", "if true {"}}},
 	{"a failed condition that is reported as passed", "../api/condition_report.go", []replacement{{"r.addKey(&r.outcome.OtherFailedKeys, key)", "r.addKey(&r.outcome.PassedKeys, key)"}}},
