@@ -2556,9 +2556,12 @@ type Commit struct {
 	// With read_only: the client handles Response.record_required.
 	AcceptsRecordRequest bool `protobuf:"varint,7,opt,name=accepts_record_request,json=acceptsRecordRequest,proto3" json:"accepts_record_request,omitempty"`
 	// The TransactionHeader.loss_count of each of participants. Empty if all are 0.
-	LossCounts    []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LossCounts []uint64 `protobuf:"varint,200,rep,packed,name=loss_counts,json=lossCounts,proto3" json:"loss_counts,omitempty"`
+	// The highest commit timestamp that the client has received. The record gets a higher one, unless
+	// this is over a second ahead of the leader's wall time.
+	PreviousTimestamp int64 `protobuf:"varint,660,opt,name=previous_timestamp,json=previousTimestamp,proto3" json:"previous_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -2645,6 +2648,13 @@ func (x *Commit) GetLossCounts() []uint64 {
 		return x.LossCounts
 	}
 	return nil
+}
+
+func (x *Commit) GetPreviousTimestamp() int64 {
+	if x != nil {
+		return x.PreviousTimestamp
+	}
+	return 0
 }
 
 // Tells a participant an outcome that is already certain: committed after all
@@ -4149,7 +4159,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x121\n" +
 	"\tmutations\x18\x02 \x03(\v2\x13.handoffdb.MutationR\tmutations\x12&\n" +
 	"\x04keys\x18\x03 \x03(\v2\x12.handoffdb.KeyReadR\x04keys\x12*\n" +
-	"\x05range\x18\x04 \x01(\v2\x14.handoffdb.RangeReadR\x05range\"\xd8\x02\n" +
+	"\x05range\x18\x04 \x01(\v2\x14.handoffdb.RangeReadR\x05range\"\x88\x03\n" +
 	"\x06Commit\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\x04R\fparticipants\x124\n" +
@@ -4161,7 +4171,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x124\n" +
 	"\x16accepts_record_request\x18\a \x01(\bR\x14acceptsRecordRequest\x12 \n" +
 	"\vloss_counts\x18\xc8\x01 \x03(\x04R\n" +
-	"lossCounts\"]\n" +
+	"lossCounts\x12.\n" +
+	"\x12previous_timestamp\x18\x94\x05 \x01(\x03R\x11previousTimestamp\"]\n" +
 	"\x06Finish\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.handoffdb.OutcomeR\aoutcome\"x\n" +

@@ -2488,6 +2488,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTimestamp))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.LossCounts) > 0 {
 		var pksize2 int
 		for _, num := range m.LossCounts {
@@ -4890,6 +4897,9 @@ func (m *Commit) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PreviousTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10823,6 +10833,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LossCounts", wireType)
+			}
+		case 660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTimestamp", wireType)
+			}
+			m.PreviousTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -18996,6 +19025,25 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LossCounts", wireType)
+			}
+		case 660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTimestamp", wireType)
+			}
+			m.PreviousTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

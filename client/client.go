@@ -55,6 +55,7 @@ type Client struct {
 	platform platform.Platform
 	router   *router.Router
 	counters counters
+	order    commitOrder
 
 	// cluster serves the background tasks, which stopBackground ends.
 	cluster            txnclient.Cluster

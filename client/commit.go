@@ -112,11 +112,12 @@ func (t *Txn) listParticipantIDs() []uint64 {
 
 func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 	commit := &api.Commit{
-		Header:       t.newHeader(p),
-		Participants: p.commitParticipants,
-		LossCounts:   t.listLossCounts(p),
-		Digest:       t.commitDigest,
-		Mutations:    p.buffer[:len(p.buffer):len(p.buffer)],
+		Header:            t.newHeader(p),
+		Participants:      p.commitParticipants,
+		LossCounts:        t.listLossCounts(p),
+		Digest:            t.commitDigest,
+		PreviousTimestamp: t.client.order.getTimestamp(),
+		Mutations:         p.buffer[:len(p.buffer):len(p.buffer)],
 		// A reader of several partitions logs its commit, which carries timestamps
 		// between them and so orders it against snapshots. So does one that has resent its first
 		// statement: the other copy may arrive late, or a failed leader may have listed its ID.
@@ -213,6 +214,7 @@ func (t *Txn) finishCommitted() {
 			t.commitTimestamp = max(t.commitTimestamp, p.vote.Timestamp)
 		}
 	}
+	t.client.order.recordCommit(t.commitTimestamp)
 	participantIDs := t.outcome.GetParticipants()
 	var finish *api.Request
 	for _, p := range t.participants {

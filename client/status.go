@@ -99,5 +99,8 @@ func (c *Client) queryOutcome(ctx context.Context, id TransactionID, settle bool
 	if response.Outcome == nil {
 		return nil, errMalformedResponse
 	}
+	if response.Outcome.IsCommitted() {
+		c.order.recordCommit(response.Outcome.Timestamp)
+	}
 	return response.Outcome, nil
 }

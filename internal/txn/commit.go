@@ -3,6 +3,7 @@ package txn
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -57,7 +58,7 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 	c.setState(stateCommitting)
 	c.record.Participants = commit.Participants
 	c.addObserver(m.takeCall(c))
-	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: max(m.Runtime.GetWallTime(), m.cuts.GetMinCommitTimestamp()), Writes: writes, CommitDigest: commit.Digest}
+	record := &logpb.TransactionRecord{Id: c.ID[:], Timestamp: m.getMinTimestamp(commit), Writes: writes, CommitDigest: commit.Digest}
 	if len(commit.Participants) == 1 {
 		m.proposeCommit(c, record)
 	} else {
@@ -68,6 +69,18 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 		m.leader.ExpediteProposals()
 		m.resolver.RequestPeerVote(&c.record)
 	}
+}
+
+// maxClientLead bounds how far a client can move a partition's clock past the wall time.
+const maxClientLead = time.Second
+
+// getMinTimestamp orders commit after its client's earlier ones, whose leaders may have faster clocks.
+func (m *Manager) getMinTimestamp(commit *api.Commit) int64 {
+	timestamp := m.Runtime.GetWallTime()
+	if commit.PreviousTimestamp <= timestamp+int64(maxClientLead) {
+		timestamp = max(timestamp, commit.PreviousTimestamp+1)
+	}
+	return max(timestamp, m.cuts.GetMinCommitTimestamp())
 }
 
 // decideCommit reports whether c has the locks, writes and reservations of commit, and may propose
