@@ -181,10 +181,22 @@ func (t *Txn) executeDetached(ctx context.Context, statement *api.Statement) (*a
 // 3 on, at most one of several calls with different operations takes effect, and the others
 // then return ErrCommitted.
 func (c *Client) CommitDetached(ctx context.Context, token Token, operations ...Operation) error {
+	_, err := c.CommitDetachedWithTimestamp(ctx, token, operations...)
+	return err
+}
+
+// CommitDetachedWithTimestamp is CommitDetached, and also returns what Txn.GetCommitTimestamp does.
+func (c *Client) CommitDetachedWithTimestamp(ctx context.Context, token Token, operations ...Operation) (timestamp int64, err error) {
 	t, err := c.resumeOrRefuse(ctx, token)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	err = t.commitResumed(ctx, token, operations)
+	return t.commitTimestamp, err
+}
+
+func (t *Txn) commitResumed(ctx context.Context, token Token, operations []Operation) error {
+	c := t.client
 	if _, err := t.validateOperations(operations); err != nil {
 		return c.RefuseDetached(ctx, token, err)
 	}

@@ -141,7 +141,7 @@ func TestGatewayEnforcesPrefixesAndOwners(t *testing.T) {
 	newCommit := func(token []byte, kind gateway.Operation_Kind, key string) *gateway.CommitRequest {
 		return &gateway.CommitRequest{Token: token, Operations: []*gateway.Operation{{Kind: kind, Key: []byte(key)}}}
 	}
-	isTested := map[string]bool{"Scan": true, "Batch": true}
+	isTested := map[string]bool{"Scan": true, "ReadFeed": true, "Batch": true}
 	var callID uint64
 	requireCode := func(expected codes.Code, requests ...proto.Message) {
 		for _, request := range requests {
@@ -167,6 +167,7 @@ func TestGatewayEnforcesPrefixesAndOwners(t *testing.T) {
 		&gateway.ExecuteRequest{Token: own.Token, Reads: []*gateway.Read{{Key: []byte("rate/eur"), ForUpdate: true}}},
 		&gateway.ExecuteRequest{Token: own.Token, Writes: []*gateway.Write{{Key: []byte("rate/eur")}}},
 		&gateway.ExecuteRequest{Token: own.Token, Scan: wideRange},
+		&gateway.ExecuteRequest{Token: own.Token, Scan: &gateway.Range{Start: []byte("rate/eur"), End: []byte("rate/eus")}, DeleteScanned: true},
 		newCommit(own.Token, gateway.Operation_DELETE, "rate/eur"),
 		newCommit(own.Token, gateway.Operation_REQUIRE_ABSENT, "outbox/1"),
 		newCommit(own.Token, gateway.Operation_INSERT, "outbox/1"),
@@ -201,11 +202,16 @@ func TestGatewayEnforcesPrefixesAndOwners(t *testing.T) {
 	for index := range methods.Len() {
 		require.Contains(t, isTested, string(methods.Get(index).Name()), "try the new method with a foreign prefix")
 	}
+	c.runCommand("feed", "create", "all", "", "")
 	for bounds, expected := range map[*gateway.Range]codes.Code{ownRange: codes.OK, wideRange: codes.PermissionDenied, nil: codes.PermissionDenied} {
 		scan, err := wallet.Scan(c.ctx, &gateway.ScanRequest{Range: bounds})
 		c.requireSuccess(err)
 		_, err = scan.Recv()
 		require.Equal(t, expected, status.Code(err), "scan of %v", bounds)
+		feed, err := wallet.ReadFeed(c.ctx, &gateway.ReadFeedRequest{Name: "all", Start: bounds.GetStart(), End: bounds.GetEnd()})
+		c.requireSuccess(err)
+		_, err = feed.Recv()
+		require.Equal(t, expected, status.Code(err), "feed of %v", bounds)
 	}
 	_, err = operator.Commit(c.ctx, newCommit(foreign.Token, gateway.Operation_ADD, "mia"))
 	c.requireSuccess(err)

@@ -165,6 +165,59 @@ func (Operation_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_gateway_gateway_proto_rawDescGZIP(), []int{13, 0}
 }
 
+type Change_Kind int32
+
+const (
+	Change_KIND_UNSPECIFIED Change_Kind = 0
+	Change_PUT              Change_Kind = 1
+	Change_DELETE           Change_Kind = 2
+	// Adds delta, as Operation.ADD does.
+	Change_ADD Change_Kind = 3
+)
+
+// Enum value maps for Change_Kind.
+var (
+	Change_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "PUT",
+		2: "DELETE",
+		3: "ADD",
+	}
+	Change_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"PUT":              1,
+		"DELETE":           2,
+		"ADD":              3,
+	}
+)
+
+func (x Change_Kind) Enum() *Change_Kind {
+	p := new(Change_Kind)
+	*p = x
+	return p
+}
+
+func (x Change_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Change_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_gateway_gateway_proto_enumTypes[2].Descriptor()
+}
+
+func (Change_Kind) Type() protoreflect.EnumType {
+	return &file_gateway_gateway_proto_enumTypes[2]
+}
+
+func (x Change_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Change_Kind.Descriptor instead.
+func (Change_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{31, 0}
+}
+
 type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any key that the transaction will use. Its partition records the outcome.
@@ -865,7 +918,9 @@ func (x *CommitRequest) GetOperations() []*Operation {
 }
 
 type CommitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commit's position in feeds and snapshots, in Unix nanoseconds. Meaningful only if it has writes.
+	Timestamp     int64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +953,13 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
 	return file_gateway_gateway_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CommitResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
 }
 
 // The trailer handoffdb-conditions-bin of FAILED_PRECONDITION. It describes the partition of
@@ -1523,6 +1585,8 @@ func (x *OpenSnapshotRequest) GetTimeoutMs() uint32 {
 type OpenSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotToken []byte                 `protobuf:"bytes,1,opt,name=snapshot_token,json=snapshotToken,proto3" json:"snapshot_token,omitempty"`
+	// The snapshot has exactly the commits up to this CommitResponse.timestamp.
+	Timestamp     int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1562,6 +1626,13 @@ func (x *OpenSnapshotResponse) GetSnapshotToken() []byte {
 		return x.SnapshotToken
 	}
 	return nil
+}
+
+func (x *OpenSnapshotResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
 }
 
 type ReadSnapshotRequest struct {
@@ -1790,6 +1861,293 @@ func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
 	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
 }
 
+type ReadFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Narrow the keys. An empty bound is that of the feed. A certificate with key prefixes must set both.
+	Start []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// From an earlier response. Empty for the creation of the feed.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Without a cursor: begins with the current rows, and continues with exactly the later commits.
+	InitialScan bool `protobuf:"varint,5,opt,name=initial_scan,json=initialScan,proto3" json:"initial_scan,omitempty"`
+	// If not 0, the stream ends once this timestamp is resolved.
+	Until         int64 `protobuf:"varint,6,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFeedRequest) Reset() {
+	*x = ReadFeedRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedRequest) ProtoMessage() {}
+
+func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
+func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReadFeedRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ReadFeedRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ReadFeedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetInitialScan() bool {
+	if x != nil {
+		return x.InitialScan
+	}
+	return false
+}
+
+func (x *ReadFeedRequest) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type ReadFeedResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*FeedEvent           `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// If cursor is set, the events so far are exactly the commits up to resolved_timestamp.
+	Cursor            string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	ResolvedTimestamp int64  `protobuf:"varint,3,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ReadFeedResponse) Reset() {
+	*x = ReadFeedResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedResponse) ProtoMessage() {}
+
+func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
+func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ReadFeedResponse) GetEvents() []*FeedEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ReadFeedResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadFeedResponse) GetResolvedTimestamp() int64 {
+	if x != nil {
+		return x.ResolvedTimestamp
+	}
+	return 0
+}
+
+type FeedEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for rows of the initial scan.
+	TransactionId string    `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Timestamp     int64     `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Changes       []*Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The next event continues the transaction.
+	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedEvent) Reset() {
+	*x = FeedEvent{}
+	mi := &file_gateway_gateway_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedEvent) ProtoMessage() {}
+
+func (x *FeedEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedEvent.ProtoReflect.Descriptor instead.
+func (*FeedEvent) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FeedEvent) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *FeedEvent) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *FeedEvent) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Change_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=handoffdb.gateway.v1.Change_Kind" json:"kind,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Delta         int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_gateway_gateway_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Change) GetKind() Change_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Change_KIND_UNSPECIFIED
+}
+
+func (x *Change) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Change) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Change) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
 // At most 64 KiB and 1,024 calls. Send a larger request as a unary call.
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1802,7 +2160,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +2172,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +2185,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BatchRequest) GetCalls() []*Call {
@@ -1864,7 +2222,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_gateway_gateway_proto_msgTypes[29]
+	mi := &file_gateway_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2234,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[29]
+	mi := &file_gateway_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2247,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1949,7 +2307,7 @@ type Derivation struct {
 
 func (x *Derivation) Reset() {
 	*x = Derivation{}
-	mi := &file_gateway_gateway_proto_msgTypes[30]
+	mi := &file_gateway_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2319,7 @@ func (x *Derivation) String() string {
 func (*Derivation) ProtoMessage() {}
 
 func (x *Derivation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[30]
+	mi := &file_gateway_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2332,7 @@ func (x *Derivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Derivation.ProtoReflect.Descriptor instead.
 func (*Derivation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Derivation) GetStartOffsetNs() uint64 {
@@ -2003,7 +2361,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[31]
+	mi := &file_gateway_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2373,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[31]
+	mi := &file_gateway_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2386,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -2063,7 +2421,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_gateway_gateway_proto_msgTypes[32]
+	mi := &file_gateway_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2433,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[32]
+	mi := &file_gateway_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2446,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{32}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Result) GetId() uint64 {
@@ -2195,8 +2553,9 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12?\n" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x1f.handoffdb.gateway.v1.OperationR\n" +
-	"operations\"\x10\n" +
-	"\x0eCommitResponse\"^\n" +
+	"operations\".\n" +
+	"\x0eCommitResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"^\n" +
 	"\x0fConditionReport\x12*\n" +
 	"\x11other_failed_keys\x18\x01 \x03(\fR\x0fotherFailedKeys\x12\x1f\n" +
 	"\vpassed_keys\x18\x02 \x03(\fR\n" +
@@ -2248,9 +2607,10 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"=\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"[\n" +
 	"\x14OpenSnapshotResponse\x12%\n" +
-	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\"\x92\x01\n" +
+	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x92\x01\n" +
 	"\x13ReadSnapshotRequest\x12%\n" +
 	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\x12\x12\n" +
 	"\x03key\x18\x02 \x01(\fH\x00R\x03key\x123\n" +
@@ -2262,7 +2622,34 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"resume_key\x18\x02 \x01(\fR\tresumeKey\"=\n" +
 	"\x14CloseSnapshotRequest\x12%\n" +
 	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\"\x17\n" +
-	"\x15CloseSnapshotResponse\"e\n" +
+	"\x15CloseSnapshotResponse\"\x9e\x01\n" +
+	"\x0fReadFeedRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12!\n" +
+	"\finitial_scan\x18\x05 \x01(\bR\vinitialScan\x12\x14\n" +
+	"\x05until\x18\x06 \x01(\x03R\x05until\"\x92\x01\n" +
+	"\x10ReadFeedResponse\x127\n" +
+	"\x06events\x18\x01 \x03(\v2\x1f.handoffdb.gateway.v1.FeedEventR\x06events\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12-\n" +
+	"\x12resolved_timestamp\x18\x03 \x01(\x03R\x11resolvedTimestamp\"\xa2\x01\n" +
+	"\tFeedEvent\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x126\n" +
+	"\achanges\x18\x03 \x03(\v2\x1c.handoffdb.gateway.v1.ChangeR\achanges\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\"\xb9\x01\n" +
+	"\x06Change\x125\n" +
+	"\x04kind\x18\x01 \x01(\x0e2!.handoffdb.gateway.v1.Change.KindR\x04kind\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
+	"\x05delta\x18\x04 \x01(\x12R\x05delta\":\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\a\n" +
+	"\x03PUT\x10\x01\x12\n" +
+	"\n" +
+	"\x06DELETE\x10\x02\x12\a\n" +
+	"\x03ADD\x10\x03\"e\n" +
 	"\fBatchRequest\x120\n" +
 	"\x05calls\x18\x01 \x03(\v2\x1a.handoffdb.gateway.v1.CallR\x05calls\x12#\n" +
 	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\xcc\x01\n" +
@@ -2299,7 +2686,7 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x10STATUS_COMMITTED\x10\x01\x12\x12\n" +
 	"\x0eSTATUS_ABORTED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_EXPIRED\x10\x03\x12\x14\n" +
-	"\x10STATUS_UNDECIDED\x10\x042\xec\a\n" +
+	"\x10STATUS_UNDECIDED\x10\x042\xc9\b\n" +
 	"\aGateway\x12P\n" +
 	"\x05Begin\x12\".handoffdb.gateway.v1.BeginRequest\x1a#.handoffdb.gateway.v1.BeginResponse\x12V\n" +
 	"\aExecute\x12$.handoffdb.gateway.v1.ExecuteRequest\x1a%.handoffdb.gateway.v1.ExecuteResponse\x12S\n" +
@@ -2310,7 +2697,8 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x04Scan\x12!.handoffdb.gateway.v1.ScanRequest\x1a\".handoffdb.gateway.v1.ScanResponse0\x01\x12e\n" +
 	"\fOpenSnapshot\x12).handoffdb.gateway.v1.OpenSnapshotRequest\x1a*.handoffdb.gateway.v1.OpenSnapshotResponse\x12e\n" +
 	"\fReadSnapshot\x12).handoffdb.gateway.v1.ReadSnapshotRequest\x1a*.handoffdb.gateway.v1.ReadSnapshotResponse\x12h\n" +
-	"\rCloseSnapshot\x12*.handoffdb.gateway.v1.CloseSnapshotRequest\x1a+.handoffdb.gateway.v1.CloseSnapshotResponse\x12T\n" +
+	"\rCloseSnapshot\x12*.handoffdb.gateway.v1.CloseSnapshotRequest\x1a+.handoffdb.gateway.v1.CloseSnapshotResponse\x12[\n" +
+	"\bReadFeed\x12%.handoffdb.gateway.v1.ReadFeedRequest\x1a&.handoffdb.gateway.v1.ReadFeedResponse0\x01\x12T\n" +
 	"\x05Batch\x12\".handoffdb.gateway.v1.BatchRequest\x1a#.handoffdb.gateway.v1.BatchResponse(\x010\x01B,Z*github.com/handoffdb/handoffdb/api/gatewayb\x06proto3"
 
 var (
@@ -2325,92 +2713,102 @@ func file_gateway_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_gateway_proto_rawDescData
 }
 
-var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_gateway_gateway_proto_goTypes = []any{
 	(Status)(0),                   // 0: handoffdb.gateway.v1.Status
 	(Operation_Kind)(0),           // 1: handoffdb.gateway.v1.Operation.Kind
-	(*BeginRequest)(nil),          // 2: handoffdb.gateway.v1.BeginRequest
-	(*BeginResponse)(nil),         // 3: handoffdb.gateway.v1.BeginResponse
-	(*Partition)(nil),             // 4: handoffdb.gateway.v1.Partition
-	(*ExecuteRequest)(nil),        // 5: handoffdb.gateway.v1.ExecuteRequest
-	(*ExecuteResponse)(nil),       // 6: handoffdb.gateway.v1.ExecuteResponse
-	(*Write)(nil),                 // 7: handoffdb.gateway.v1.Write
-	(*Read)(nil),                  // 8: handoffdb.gateway.v1.Read
-	(*Range)(nil),                 // 9: handoffdb.gateway.v1.Range
-	(*Value)(nil),                 // 10: handoffdb.gateway.v1.Value
-	(*Row)(nil),                   // 11: handoffdb.gateway.v1.Row
-	(*CommitRequest)(nil),         // 12: handoffdb.gateway.v1.CommitRequest
-	(*CommitResponse)(nil),        // 13: handoffdb.gateway.v1.CommitResponse
-	(*ConditionReport)(nil),       // 14: handoffdb.gateway.v1.ConditionReport
-	(*Operation)(nil),             // 15: handoffdb.gateway.v1.Operation
-	(*RollbackRequest)(nil),       // 16: handoffdb.gateway.v1.RollbackRequest
-	(*RollbackResponse)(nil),      // 17: handoffdb.gateway.v1.RollbackResponse
-	(*GetStatusRequest)(nil),      // 18: handoffdb.gateway.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 19: handoffdb.gateway.v1.GetStatusResponse
-	(*GetRequest)(nil),            // 20: handoffdb.gateway.v1.GetRequest
-	(*GetResponse)(nil),           // 21: handoffdb.gateway.v1.GetResponse
-	(*ScanRequest)(nil),           // 22: handoffdb.gateway.v1.ScanRequest
-	(*ScanResponse)(nil),          // 23: handoffdb.gateway.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),   // 24: handoffdb.gateway.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),  // 25: handoffdb.gateway.v1.OpenSnapshotResponse
-	(*ReadSnapshotRequest)(nil),   // 26: handoffdb.gateway.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),  // 27: handoffdb.gateway.v1.ReadSnapshotResponse
-	(*CloseSnapshotRequest)(nil),  // 28: handoffdb.gateway.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil), // 29: handoffdb.gateway.v1.CloseSnapshotResponse
-	(*BatchRequest)(nil),          // 30: handoffdb.gateway.v1.BatchRequest
-	(*Call)(nil),                  // 31: handoffdb.gateway.v1.Call
-	(*Derivation)(nil),            // 32: handoffdb.gateway.v1.Derivation
-	(*BatchResponse)(nil),         // 33: handoffdb.gateway.v1.BatchResponse
-	(*Result)(nil),                // 34: handoffdb.gateway.v1.Result
-	nil,                           // 35: handoffdb.gateway.v1.Result.TrailersEntry
+	(Change_Kind)(0),              // 2: handoffdb.gateway.v1.Change.Kind
+	(*BeginRequest)(nil),          // 3: handoffdb.gateway.v1.BeginRequest
+	(*BeginResponse)(nil),         // 4: handoffdb.gateway.v1.BeginResponse
+	(*Partition)(nil),             // 5: handoffdb.gateway.v1.Partition
+	(*ExecuteRequest)(nil),        // 6: handoffdb.gateway.v1.ExecuteRequest
+	(*ExecuteResponse)(nil),       // 7: handoffdb.gateway.v1.ExecuteResponse
+	(*Write)(nil),                 // 8: handoffdb.gateway.v1.Write
+	(*Read)(nil),                  // 9: handoffdb.gateway.v1.Read
+	(*Range)(nil),                 // 10: handoffdb.gateway.v1.Range
+	(*Value)(nil),                 // 11: handoffdb.gateway.v1.Value
+	(*Row)(nil),                   // 12: handoffdb.gateway.v1.Row
+	(*CommitRequest)(nil),         // 13: handoffdb.gateway.v1.CommitRequest
+	(*CommitResponse)(nil),        // 14: handoffdb.gateway.v1.CommitResponse
+	(*ConditionReport)(nil),       // 15: handoffdb.gateway.v1.ConditionReport
+	(*Operation)(nil),             // 16: handoffdb.gateway.v1.Operation
+	(*RollbackRequest)(nil),       // 17: handoffdb.gateway.v1.RollbackRequest
+	(*RollbackResponse)(nil),      // 18: handoffdb.gateway.v1.RollbackResponse
+	(*GetStatusRequest)(nil),      // 19: handoffdb.gateway.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 20: handoffdb.gateway.v1.GetStatusResponse
+	(*GetRequest)(nil),            // 21: handoffdb.gateway.v1.GetRequest
+	(*GetResponse)(nil),           // 22: handoffdb.gateway.v1.GetResponse
+	(*ScanRequest)(nil),           // 23: handoffdb.gateway.v1.ScanRequest
+	(*ScanResponse)(nil),          // 24: handoffdb.gateway.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),   // 25: handoffdb.gateway.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),  // 26: handoffdb.gateway.v1.OpenSnapshotResponse
+	(*ReadSnapshotRequest)(nil),   // 27: handoffdb.gateway.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),  // 28: handoffdb.gateway.v1.ReadSnapshotResponse
+	(*CloseSnapshotRequest)(nil),  // 29: handoffdb.gateway.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil), // 30: handoffdb.gateway.v1.CloseSnapshotResponse
+	(*ReadFeedRequest)(nil),       // 31: handoffdb.gateway.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 32: handoffdb.gateway.v1.ReadFeedResponse
+	(*FeedEvent)(nil),             // 33: handoffdb.gateway.v1.FeedEvent
+	(*Change)(nil),                // 34: handoffdb.gateway.v1.Change
+	(*BatchRequest)(nil),          // 35: handoffdb.gateway.v1.BatchRequest
+	(*Call)(nil),                  // 36: handoffdb.gateway.v1.Call
+	(*Derivation)(nil),            // 37: handoffdb.gateway.v1.Derivation
+	(*BatchResponse)(nil),         // 38: handoffdb.gateway.v1.BatchResponse
+	(*Result)(nil),                // 39: handoffdb.gateway.v1.Result
+	nil,                           // 40: handoffdb.gateway.v1.Result.TrailersEntry
 }
 var file_gateway_gateway_proto_depIdxs = []int32{
-	4,  // 0: handoffdb.gateway.v1.BeginResponse.partition:type_name -> handoffdb.gateway.v1.Partition
-	7,  // 1: handoffdb.gateway.v1.ExecuteRequest.writes:type_name -> handoffdb.gateway.v1.Write
-	8,  // 2: handoffdb.gateway.v1.ExecuteRequest.reads:type_name -> handoffdb.gateway.v1.Read
-	9,  // 3: handoffdb.gateway.v1.ExecuteRequest.scan:type_name -> handoffdb.gateway.v1.Range
-	10, // 4: handoffdb.gateway.v1.ExecuteResponse.values:type_name -> handoffdb.gateway.v1.Value
-	11, // 5: handoffdb.gateway.v1.ExecuteResponse.rows:type_name -> handoffdb.gateway.v1.Row
-	15, // 6: handoffdb.gateway.v1.CommitRequest.operations:type_name -> handoffdb.gateway.v1.Operation
+	5,  // 0: handoffdb.gateway.v1.BeginResponse.partition:type_name -> handoffdb.gateway.v1.Partition
+	8,  // 1: handoffdb.gateway.v1.ExecuteRequest.writes:type_name -> handoffdb.gateway.v1.Write
+	9,  // 2: handoffdb.gateway.v1.ExecuteRequest.reads:type_name -> handoffdb.gateway.v1.Read
+	10, // 3: handoffdb.gateway.v1.ExecuteRequest.scan:type_name -> handoffdb.gateway.v1.Range
+	11, // 4: handoffdb.gateway.v1.ExecuteResponse.values:type_name -> handoffdb.gateway.v1.Value
+	12, // 5: handoffdb.gateway.v1.ExecuteResponse.rows:type_name -> handoffdb.gateway.v1.Row
+	16, // 6: handoffdb.gateway.v1.CommitRequest.operations:type_name -> handoffdb.gateway.v1.Operation
 	1,  // 7: handoffdb.gateway.v1.Operation.kind:type_name -> handoffdb.gateway.v1.Operation.Kind
 	0,  // 8: handoffdb.gateway.v1.RollbackResponse.status:type_name -> handoffdb.gateway.v1.Status
 	0,  // 9: handoffdb.gateway.v1.GetStatusResponse.status:type_name -> handoffdb.gateway.v1.Status
-	9,  // 10: handoffdb.gateway.v1.ScanRequest.range:type_name -> handoffdb.gateway.v1.Range
-	11, // 11: handoffdb.gateway.v1.ScanResponse.rows:type_name -> handoffdb.gateway.v1.Row
-	9,  // 12: handoffdb.gateway.v1.ReadSnapshotRequest.range:type_name -> handoffdb.gateway.v1.Range
-	11, // 13: handoffdb.gateway.v1.ReadSnapshotResponse.rows:type_name -> handoffdb.gateway.v1.Row
-	31, // 14: handoffdb.gateway.v1.BatchRequest.calls:type_name -> handoffdb.gateway.v1.Call
-	32, // 15: handoffdb.gateway.v1.Call.derivation:type_name -> handoffdb.gateway.v1.Derivation
-	34, // 16: handoffdb.gateway.v1.BatchResponse.results:type_name -> handoffdb.gateway.v1.Result
-	35, // 17: handoffdb.gateway.v1.Result.trailers:type_name -> handoffdb.gateway.v1.Result.TrailersEntry
-	2,  // 18: handoffdb.gateway.v1.Gateway.Begin:input_type -> handoffdb.gateway.v1.BeginRequest
-	5,  // 19: handoffdb.gateway.v1.Gateway.Execute:input_type -> handoffdb.gateway.v1.ExecuteRequest
-	12, // 20: handoffdb.gateway.v1.Gateway.Commit:input_type -> handoffdb.gateway.v1.CommitRequest
-	16, // 21: handoffdb.gateway.v1.Gateway.Rollback:input_type -> handoffdb.gateway.v1.RollbackRequest
-	18, // 22: handoffdb.gateway.v1.Gateway.GetStatus:input_type -> handoffdb.gateway.v1.GetStatusRequest
-	20, // 23: handoffdb.gateway.v1.Gateway.Get:input_type -> handoffdb.gateway.v1.GetRequest
-	22, // 24: handoffdb.gateway.v1.Gateway.Scan:input_type -> handoffdb.gateway.v1.ScanRequest
-	24, // 25: handoffdb.gateway.v1.Gateway.OpenSnapshot:input_type -> handoffdb.gateway.v1.OpenSnapshotRequest
-	26, // 26: handoffdb.gateway.v1.Gateway.ReadSnapshot:input_type -> handoffdb.gateway.v1.ReadSnapshotRequest
-	28, // 27: handoffdb.gateway.v1.Gateway.CloseSnapshot:input_type -> handoffdb.gateway.v1.CloseSnapshotRequest
-	30, // 28: handoffdb.gateway.v1.Gateway.Batch:input_type -> handoffdb.gateway.v1.BatchRequest
-	3,  // 29: handoffdb.gateway.v1.Gateway.Begin:output_type -> handoffdb.gateway.v1.BeginResponse
-	6,  // 30: handoffdb.gateway.v1.Gateway.Execute:output_type -> handoffdb.gateway.v1.ExecuteResponse
-	13, // 31: handoffdb.gateway.v1.Gateway.Commit:output_type -> handoffdb.gateway.v1.CommitResponse
-	17, // 32: handoffdb.gateway.v1.Gateway.Rollback:output_type -> handoffdb.gateway.v1.RollbackResponse
-	19, // 33: handoffdb.gateway.v1.Gateway.GetStatus:output_type -> handoffdb.gateway.v1.GetStatusResponse
-	21, // 34: handoffdb.gateway.v1.Gateway.Get:output_type -> handoffdb.gateway.v1.GetResponse
-	23, // 35: handoffdb.gateway.v1.Gateway.Scan:output_type -> handoffdb.gateway.v1.ScanResponse
-	25, // 36: handoffdb.gateway.v1.Gateway.OpenSnapshot:output_type -> handoffdb.gateway.v1.OpenSnapshotResponse
-	27, // 37: handoffdb.gateway.v1.Gateway.ReadSnapshot:output_type -> handoffdb.gateway.v1.ReadSnapshotResponse
-	29, // 38: handoffdb.gateway.v1.Gateway.CloseSnapshot:output_type -> handoffdb.gateway.v1.CloseSnapshotResponse
-	33, // 39: handoffdb.gateway.v1.Gateway.Batch:output_type -> handoffdb.gateway.v1.BatchResponse
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 10: handoffdb.gateway.v1.ScanRequest.range:type_name -> handoffdb.gateway.v1.Range
+	12, // 11: handoffdb.gateway.v1.ScanResponse.rows:type_name -> handoffdb.gateway.v1.Row
+	10, // 12: handoffdb.gateway.v1.ReadSnapshotRequest.range:type_name -> handoffdb.gateway.v1.Range
+	12, // 13: handoffdb.gateway.v1.ReadSnapshotResponse.rows:type_name -> handoffdb.gateway.v1.Row
+	33, // 14: handoffdb.gateway.v1.ReadFeedResponse.events:type_name -> handoffdb.gateway.v1.FeedEvent
+	34, // 15: handoffdb.gateway.v1.FeedEvent.changes:type_name -> handoffdb.gateway.v1.Change
+	2,  // 16: handoffdb.gateway.v1.Change.kind:type_name -> handoffdb.gateway.v1.Change.Kind
+	36, // 17: handoffdb.gateway.v1.BatchRequest.calls:type_name -> handoffdb.gateway.v1.Call
+	37, // 18: handoffdb.gateway.v1.Call.derivation:type_name -> handoffdb.gateway.v1.Derivation
+	39, // 19: handoffdb.gateway.v1.BatchResponse.results:type_name -> handoffdb.gateway.v1.Result
+	40, // 20: handoffdb.gateway.v1.Result.trailers:type_name -> handoffdb.gateway.v1.Result.TrailersEntry
+	3,  // 21: handoffdb.gateway.v1.Gateway.Begin:input_type -> handoffdb.gateway.v1.BeginRequest
+	6,  // 22: handoffdb.gateway.v1.Gateway.Execute:input_type -> handoffdb.gateway.v1.ExecuteRequest
+	13, // 23: handoffdb.gateway.v1.Gateway.Commit:input_type -> handoffdb.gateway.v1.CommitRequest
+	17, // 24: handoffdb.gateway.v1.Gateway.Rollback:input_type -> handoffdb.gateway.v1.RollbackRequest
+	19, // 25: handoffdb.gateway.v1.Gateway.GetStatus:input_type -> handoffdb.gateway.v1.GetStatusRequest
+	21, // 26: handoffdb.gateway.v1.Gateway.Get:input_type -> handoffdb.gateway.v1.GetRequest
+	23, // 27: handoffdb.gateway.v1.Gateway.Scan:input_type -> handoffdb.gateway.v1.ScanRequest
+	25, // 28: handoffdb.gateway.v1.Gateway.OpenSnapshot:input_type -> handoffdb.gateway.v1.OpenSnapshotRequest
+	27, // 29: handoffdb.gateway.v1.Gateway.ReadSnapshot:input_type -> handoffdb.gateway.v1.ReadSnapshotRequest
+	29, // 30: handoffdb.gateway.v1.Gateway.CloseSnapshot:input_type -> handoffdb.gateway.v1.CloseSnapshotRequest
+	31, // 31: handoffdb.gateway.v1.Gateway.ReadFeed:input_type -> handoffdb.gateway.v1.ReadFeedRequest
+	35, // 32: handoffdb.gateway.v1.Gateway.Batch:input_type -> handoffdb.gateway.v1.BatchRequest
+	4,  // 33: handoffdb.gateway.v1.Gateway.Begin:output_type -> handoffdb.gateway.v1.BeginResponse
+	7,  // 34: handoffdb.gateway.v1.Gateway.Execute:output_type -> handoffdb.gateway.v1.ExecuteResponse
+	14, // 35: handoffdb.gateway.v1.Gateway.Commit:output_type -> handoffdb.gateway.v1.CommitResponse
+	18, // 36: handoffdb.gateway.v1.Gateway.Rollback:output_type -> handoffdb.gateway.v1.RollbackResponse
+	20, // 37: handoffdb.gateway.v1.Gateway.GetStatus:output_type -> handoffdb.gateway.v1.GetStatusResponse
+	22, // 38: handoffdb.gateway.v1.Gateway.Get:output_type -> handoffdb.gateway.v1.GetResponse
+	24, // 39: handoffdb.gateway.v1.Gateway.Scan:output_type -> handoffdb.gateway.v1.ScanResponse
+	26, // 40: handoffdb.gateway.v1.Gateway.OpenSnapshot:output_type -> handoffdb.gateway.v1.OpenSnapshotResponse
+	28, // 41: handoffdb.gateway.v1.Gateway.ReadSnapshot:output_type -> handoffdb.gateway.v1.ReadSnapshotResponse
+	30, // 42: handoffdb.gateway.v1.Gateway.CloseSnapshot:output_type -> handoffdb.gateway.v1.CloseSnapshotResponse
+	32, // 43: handoffdb.gateway.v1.Gateway.ReadFeed:output_type -> handoffdb.gateway.v1.ReadFeedResponse
+	38, // 44: handoffdb.gateway.v1.Gateway.Batch:output_type -> handoffdb.gateway.v1.BatchResponse
+	33, // [33:45] is the sub-list for method output_type
+	21, // [21:33] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_gateway_gateway_proto_init() }
@@ -2431,8 +2829,8 @@ func file_gateway_gateway_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_gateway_proto_rawDesc), len(file_gateway_gateway_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   34,
+			NumEnums:      3,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Gateway_OpenSnapshot_FullMethodName  = "/handoffdb.gateway.v1.Gateway/OpenSnapshot"
 	Gateway_ReadSnapshot_FullMethodName  = "/handoffdb.gateway.v1.Gateway/ReadSnapshot"
 	Gateway_CloseSnapshot_FullMethodName = "/handoffdb.gateway.v1.Gateway/CloseSnapshot"
+	Gateway_ReadFeed_FullMethodName      = "/handoffdb.gateway.v1.Gateway/ReadFeed"
 	Gateway_Batch_FullMethodName         = "/handoffdb.gateway.v1.Gateway/Batch"
 )
 
@@ -72,6 +73,9 @@ type GatewayClient interface {
 	ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error)
 	// Releases the overwritten rows that a snapshot retains.
 	CloseSnapshot(ctx context.Context, in *CloseSnapshotRequest, opts ...grpc.CallOption) (*CloseSnapshotResponse, error)
+	// Streams the commits of a change feed in timestamp order, and waits for further ones. After a
+	// failure, discard the events that follow the last cursor, and call again with that cursor.
+	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error)
 	// Carries any of the unary calls above at a lower cost. They run concurrently and
 	// independently, with their usual rules, limits and authorization.
 	Batch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error)
@@ -194,9 +198,28 @@ func (c *gatewayClient) CloseSnapshot(ctx context.Context, in *CloseSnapshotRequ
 	return out, nil
 }
 
+func (c *gatewayClient) ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Gateway_ServiceDesc.Streams[1], Gateway_ReadFeed_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadFeedRequest, ReadFeedResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Gateway_ReadFeedClient = grpc.ServerStreamingClient[ReadFeedResponse]
+
 func (c *gatewayClient) Batch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Gateway_ServiceDesc.Streams[1], Gateway_Batch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Gateway_ServiceDesc.Streams[2], Gateway_Batch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -244,6 +267,9 @@ type GatewayServer interface {
 	ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error)
 	// Releases the overwritten rows that a snapshot retains.
 	CloseSnapshot(context.Context, *CloseSnapshotRequest) (*CloseSnapshotResponse, error)
+	// Streams the commits of a change feed in timestamp order, and waits for further ones. After a
+	// failure, discard the events that follow the last cursor, and call again with that cursor.
+	ReadFeed(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error
 	// Carries any of the unary calls above at a lower cost. They run concurrently and
 	// independently, with their usual rules, limits and authorization.
 	Batch(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error
@@ -286,6 +312,9 @@ func (UnimplementedGatewayServer) ReadSnapshot(context.Context, *ReadSnapshotReq
 }
 func (UnimplementedGatewayServer) CloseSnapshot(context.Context, *CloseSnapshotRequest) (*CloseSnapshotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloseSnapshot not implemented")
+}
+func (UnimplementedGatewayServer) ReadFeed(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadFeed not implemented")
 }
 func (UnimplementedGatewayServer) Batch(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Batch not implemented")
@@ -484,6 +513,17 @@ func _Gateway_CloseSnapshot_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Gateway_ReadFeed_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadFeedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(GatewayServer).ReadFeed(m, &grpc.GenericServerStream[ReadFeedRequest, ReadFeedResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Gateway_ReadFeedServer = grpc.ServerStreamingServer[ReadFeedResponse]
+
 func _Gateway_Batch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(GatewayServer).Batch(&grpc.GenericServerStream[BatchRequest, BatchResponse]{ServerStream: stream})
 }
@@ -539,6 +579,11 @@ var Gateway_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Scan",
 			Handler:       _Gateway_Scan_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadFeed",
+			Handler:       _Gateway_ReadFeed_Handler,
 			ServerStreams: true,
 		},
 		{

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	command := &cobra.Command{Use: "feed", Short: "Follow the committed changes of a key range"}
-	command.AddCommand(newFeedCreateCommand(), newFeedListCommand(), newFeedDeleteCommand(), newFeedReadCommand())
+	command.AddCommand(newFeedCreateCommand(), newFeedListCommand(), newFeedDeleteCommand(), newFeedReadCommand(), newFeedKafkaCommand())
 	addRequestCommand(command)
 }
 

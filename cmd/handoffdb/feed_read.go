@@ -13,9 +13,57 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 )
 
+// feedReadFlags selects the part of a feed that a command reads.
+type feedReadFlags struct {
+	hasInitialScan    bool
+	start, end, until string
+}
+
+func (f *feedReadFlags) addFlags(command *cobra.Command) *cobra.Command {
+	flags := command.Flags()
+	flags.StringVar(&f.until, "until", "", "exit once this RFC 3339 `time` is resolved")
+	flags.BoolVar(&f.hasInitialScan, "initial-scan", false, "without a cursor, begin with the current rows and continue with the later commits")
+	flags.StringVar(&f.start, "start", "", "first `key` to read (default: the feed's)")
+	flags.StringVar(&f.end, "end", "", "`key` before which to stop (default: the feed's)")
+	return addKeyFormatFlag(command)
+}
+
+func (f *feedReadFlags) parseOptions(command *cobra.Command) (options client.FeedOptions, err error) {
+	options.HasInitialScan = f.hasInitialScan
+	if options.Start, options.End, err = parseRange(f.start, f.end); err != nil || !command.Flags().Changed("until") {
+		return options, err
+	}
+	if options.Until, err = parseTimestamp(f.until); err != nil {
+		return options, fmt.Errorf("--until: %w", err)
+	}
+	return options, nil
+}
+
+// readFeedWithTimeout is ReadFeed, and fails if it waits longer than --timeout for an event.
+func readFeedWithTimeout(ctx context.Context, database *client.Client, name string, options client.FeedOptions) iter.Seq2[client.FeedEvent, error] {
+	if requestTimeout == 0 {
+		return database.ReadFeed(ctx, name, options)
+	}
+	return func(yield func(client.FeedEvent, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		timer := time.AfterFunc(requestTimeout, cancel)
+		defer timer.Stop()
+		for event, err := range database.ReadFeed(ctx, name, options) {
+			if !timer.Stop() {
+				err = fmt.Errorf("the feed has made no progress for %v; see --timeout and \"handoffdb diagnose\"", requestTimeout)
+			}
+			if !yield(event, err) || err != nil {
+				return
+			}
+			timer.Reset(requestTimeout)
+		}
+	}
+}
+
 func newFeedReadCommand() *cobra.Command {
-	var options client.FeedOptions
-	var start, end, until string
+	var readFlags feedReadFlags
+	var cursor string
 	command := &cobra.Command{
 		Use:   "read NAME",
 		Short: "Print a feed's transactions as JSON lines, in timestamp order",
@@ -24,30 +72,20 @@ A line with "resolved" follows all commits up to that time, and has the cursor f
 continue. --timeout limits how long the cluster may make no progress.`,
 		Example: `  handoffdb feed read --cluster D accounts --initial-scan`,
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.Start, options.End, err = parseRange(start, end); err != nil {
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options, err := readFlags.parseOptions(command)
+			if err != nil {
 				return err
 			}
-			if command.Flags().Changed("until") {
-				if options.Until, err = parseTimestamp(until); err != nil {
-					return fmt.Errorf("--until: %w", err)
-				}
-			}
+			options.Cursor = cursor
 			return runConnected(command, client.Connect, func(_ context.Context, database *client.Client) error {
-				ctx, cancel := context.WithCancel(command.Context())
-				defer cancel()
 				printer := feedPrinter{output: bufio.NewWriterSize(command.OutOrStdout(), 64<<10)}
-				return printer.printEvents(database.ReadFeed(ctx, arguments[0], options), cancel)
+				return printer.printEvents(readFeedWithTimeout(command.Context(), database, arguments[0], options))
 			})
 		},
 	}
-	flags := command.Flags()
-	flags.StringVar(&options.Cursor, "cursor", "", "continue after the line that had this `cursor`")
-	flags.StringVar(&until, "until", "", "exit once this RFC 3339 `time` is resolved")
-	flags.BoolVar(&options.HasInitialScan, "initial-scan", false, "without a cursor, print the current rows and then the later commits")
-	flags.StringVar(&start, "start", "", "first `key` to read (default: the feed's)")
-	flags.StringVar(&end, "end", "", "`key` before which to stop (default: the feed's)")
-	return addKeyFormatFlag(command)
+	command.Flags().StringVar(&cursor, "cursor", "", "continue after the line that had this `cursor`")
+	return readFlags.addFlags(command)
 }
 
 // parseTimestamp converts an RFC 3339 time.
@@ -87,27 +125,14 @@ type feedPrinter struct {
 	hasOpenLine bool
 }
 
-// printEvents calls cancel if it waits longer than --timeout for an event.
-func (p *feedPrinter) printEvents(events iter.Seq2[client.FeedEvent, error], cancel func()) error {
-	startTimer := func() (stop func() (isInTime bool)) {
-		if requestTimeout == 0 {
-			return func() bool { return true }
-		}
-		return time.AfterFunc(requestTimeout, cancel).Stop
-	}
-	stopTimer := startTimer()
-	defer func() { stopTimer() }()
+func (p *feedPrinter) printEvents(events iter.Seq2[client.FeedEvent, error]) error {
 	for event, err := range events {
-		if !stopTimer() {
-			err = fmt.Errorf("the feed has made no progress for %v; see --timeout and \"handoffdb diagnose\"", requestTimeout)
-		}
 		if err != nil {
 			return errors.Join(err, p.output.Flush())
 		}
 		if err := p.printEvent(event); err != nil {
 			return err
 		}
-		stopTimer = startTimer()
 	}
 	return nil
 }

@@ -73,9 +73,12 @@ func commitOperation(command *cobra.Command, operation client.Operation) error {
 // runTransaction commits the statements of body, and prints the result.
 func runTransaction(command *cobra.Command, body func(context.Context, *client.Txn) error, options ...client.TxnOption) error {
 	return runWithClient(command, func(ctx context.Context, database *client.Client) error {
-		var id client.TransactionID
+		var result reply
 		err := database.Run(ctx, func(txn *client.Txn) error {
-			defer func() { id = txn.ID() }()
+			defer func() {
+				result = newCommitReply(txn)
+				result.TransactionID = txn.ID().String()
+			}()
 			if err := body(ctx, txn); err != nil {
 				return err
 			}
@@ -84,6 +87,6 @@ func runTransaction(command *cobra.Command, body func(context.Context, *client.T
 		if err != nil {
 			return err
 		}
-		return printResult(command, reply{OK: true, TransactionID: id.String()}, func(output io.Writer) { fmt.Fprintln(output, "OK") })
+		return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, "OK") })
 	})
 }

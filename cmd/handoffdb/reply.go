@@ -17,6 +17,7 @@ import (
 type reply struct {
 	OK            bool   `json:"ok"`
 	TransactionID string `json:"txn_id,omitempty"`
+	Timestamp     string `json:"timestamp,omitempty"`
 	Found         *bool  `json:"found,omitempty"`
 	valueFields
 	Rows           []rowFields `json:"rows,omitzero"`
@@ -121,6 +122,14 @@ func newScanReply(rows iter.Seq2[client.Row, error]) (reply, error) {
 		result.Rows = append(result.Rows, newRowFields(row))
 	}
 	return result, nil
+}
+
+// newCommitReply omits the timestamp of a commit that was not logged.
+func newCommitReply(txn *client.Txn) reply {
+	if txn.GetCommitTimestamp() == 0 {
+		return reply{OK: true}
+	}
+	return reply{OK: true, Timestamp: formatTimestamp(txn.GetCommitTimestamp())}
 }
 
 func newFailedReply(err error) reply {

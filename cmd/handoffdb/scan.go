@@ -89,7 +89,7 @@ func (p *rowPrinter) printEnd(scanErr error) error {
 	return p.output.Flush()
 }
 
-func encodeReplyPart[Part reply | rowFields | changeFields](part Part) []byte {
+func encodeReplyPart[Part reply | rowFields | changeFields | kafkaRecordFields](part Part) []byte {
 	var encoded bytes.Buffer
 	_ = writeJSON(&encoded, part) // These types always encode.
 	return bytes.TrimSpace(encoded.Bytes())

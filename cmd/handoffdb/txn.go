@@ -181,6 +181,7 @@ func (s *txnSession) executeLine(text string) (result reply, err error) {
 		err = s.txn.Apply(ctx, parsed.newAddOperation())
 	case "commit":
 		err = s.txn.Commit(ctx)
+		return newCommitReply(s.txn), err
 	case "rollback":
 		s.txn.Rollback()
 	}

@@ -111,6 +111,7 @@ func isReadOnlyCall(method string, request any) bool {
 	switch method {
 	case gatewayapi.Gateway_Get_FullMethodName, gatewayapi.Gateway_Scan_FullMethodName,
 		gatewayapi.Gateway_OpenSnapshot_FullMethodName, gatewayapi.Gateway_ReadSnapshot_FullMethodName, gatewayapi.Gateway_CloseSnapshot_FullMethodName,
+		gatewayapi.Gateway_ReadFeed_FullMethodName,
 		gatewayapi.Gateway_Batch_FullMethodName, // Each of its calls is authorized as a unary call.
 		healthapi.Health_Check_FullMethodName, healthapi.Health_List_FullMethodName, healthapi.Health_Watch_FullMethodName,
 		reflectionapi.ServerReflection_ServerReflectionInfo_FullMethodName, alphareflectionapi.ServerReflection_ServerReflectionInfo_FullMethodName:

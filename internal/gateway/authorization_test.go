@@ -11,7 +11,7 @@ import (
 
 func TestEveryMethodIsClassifiedForReaders(t *testing.T) {
 	isPermitted := map[string]bool{
-		"Get": true, "Scan": true, "OpenSnapshot": true, "ReadSnapshot": true, "CloseSnapshot": true, "Batch": true,
+		"Get": true, "Scan": true, "OpenSnapshot": true, "ReadSnapshot": true, "CloseSnapshot": true, "Batch": true, "ReadFeed": true,
 		"Begin": false, "Execute": false, "Commit": false, "Rollback": false, "GetStatus": false,
 	}
 	service := gatewayapi.File_gateway_gateway_proto.Services().Get(0)

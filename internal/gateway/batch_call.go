@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,16 +18,17 @@ import (
 // derivableMethods apply Call.derivation to their token.
 var derivableMethods = []string{"Execute", "Commit", "Rollback"}
 
-// batchService adds Batch to service. It passes each call to the handler and the interceptor
+// streamService adds Batch and ReadFeed to service. It passes each batched call to the handler and the interceptor
 // that gRPC uses for a unary call, so no limit, quota or authorization is implemented here.
-type batchService struct {
+type streamService struct {
 	*service
 	config      Config
 	methods     map[string]unaryMethod
 	interceptor grpc.UnaryServerInterceptor
 	workers     workerPool
 	// accepting ends when the gateway begins to stop.
-	accepting context.Context
+	accepting       context.Context
+	feedStreamCount atomic.Int64
 }
 
 type unaryMethod struct {
@@ -34,8 +36,8 @@ type unaryMethod struct {
 	handle   grpc.MethodHandler
 }
 
-func newBatchService(accepting context.Context, config Config, methods []grpc.MethodDesc) *batchService {
-	s := &batchService{
+func newStreamService(accepting context.Context, config Config, methods []grpc.MethodDesc) *streamService {
+	s := &streamService{
 		service: &service{getClient: config.getClientOfCall, getRoute: config.GetRoute},
 		config:  config, methods: map[string]unaryMethod{}, interceptor: config.newUnaryInterceptor(), accepting: accepting,
 		workers: workerPool{ctx: accepting, tasks: make(chan func())},
@@ -83,7 +85,7 @@ func getDerivation(ctx context.Context) *gatewayapi.Derivation {
 }
 
 // executeCall returns the completed call.
-func (s *batchService) executeCall(ctx context.Context, request *gatewayapi.Call) *batchedCall {
+func (s *streamService) executeCall(ctx context.Context, request *gatewayapi.Call) *batchedCall {
 	call := &batchedCall{method: s.methods[request.Method], derivation: request.Derivation}
 	call.result.Id = request.Id
 	ctx = grpc.NewContextWithServerTransportStream(ctx, call)
@@ -96,7 +98,7 @@ func (s *batchService) executeCall(ctx context.Context, request *gatewayapi.Call
 	return call
 }
 
-func (s *batchService) invokeMethod(ctx context.Context, call *batchedCall, request *gatewayapi.Call) error {
+func (s *streamService) invokeMethod(ctx context.Context, call *batchedCall, request *gatewayapi.Call) error {
 	if call.method.handle == nil {
 		return status.Errorf(codes.Unimplemented, "call has method %.64q, expected a unary method such as \"Commit\"", request.Method)
 	}
@@ -118,7 +120,7 @@ func (s *batchService) invokeMethod(ctx context.Context, call *batchedCall, requ
 	return err
 }
 
-func (s *batchService) reportRoute(ctx context.Context, partitionID uint64, result *gatewayapi.Result) {
+func (s *streamService) reportRoute(ctx context.Context, partitionID uint64, result *gatewayapi.Result) {
 	if database, err := s.config.GetClient(ctx); err == nil {
 		route := database.GetCachedRoute(partitionID)
 		result.RangeGeneration, result.LeaderNodeId = route.Partition.GetRangeGeneration(), route.LeaderId

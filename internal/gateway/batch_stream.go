@@ -28,7 +28,7 @@ var errStopping = status.Error(codes.Unavailable, "the gateway is stopping")
 // Invariant: a call holds one of connection.batchSlots from its start until its result has left
 // completed. A send to completed therefore never blocks.
 type batchStream struct {
-	service    *batchService
+	service    *streamService
 	stream     gatewayapi.Gateway_BatchServer
 	connection *connection
 	// completed is closed once endErr is set and no call is running.
@@ -43,7 +43,7 @@ type batchStream struct {
 	cancelTimers map[uint64]*time.Timer
 }
 
-func (s *batchService) Batch(stream gatewayapi.Gateway_BatchServer) error {
+func (s *streamService) Batch(stream gatewayapi.Gateway_BatchServer) error {
 	// A gateway that cannot serve the caller must not announce its node.
 	if _, err := s.getClient(stream.Context()); err != nil {
 		return err

@@ -38,6 +38,8 @@ func visitCallScope(request any, visitor requests.ScopeVisitor) bool {
 		visitor.VisitKey(requests.KeyRead, request.Key)
 	case *gatewayapi.ScanRequest:
 		visitor.VisitRange(requests.KeyRead, request.Range.GetStart(), request.Range.GetEnd())
+	case *gatewayapi.ReadFeedRequest:
+		visitor.VisitRange(requests.KeyRead, request.Start, request.End)
 	case *gatewayapi.OpenSnapshotRequest:
 		visitor.VisitRange(requests.KeyRead, request.Start, request.End)
 	case *gatewayapi.ReadSnapshotRequest:

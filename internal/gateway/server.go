@@ -58,8 +58,8 @@ type Server struct {
 	// ctx is the parent of all connections, which close when it ends.
 	ctx              context.Context
 	closeConnections context.CancelFunc
-	// stopBatches ends each Batch stream once its running calls have been answered.
-	stopBatches context.CancelFunc
+	// stopStreams ends each feed, and each Batch stream once its running calls have been answered.
+	stopStreams context.CancelFunc
 }
 
 // newUnaryInterceptor returns what surrounds each unary call, including those of a Batch stream.
@@ -98,13 +98,13 @@ func (c Config) listServerOptions() []grpc.ServerOption {
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) *Server {
 	server := grpc.NewServer(config.listServerOptions()...)
-	accepting, stopBatches := context.WithCancel(context.Background())
+	accepting, stopStreams := context.WithCancel(context.Background())
 	description := interceptRequests(gatewayapi.Gateway_ServiceDesc, meterRequest)
-	server.RegisterService(description, newBatchService(accepting, config, description.Methods))
+	server.RegisterService(description, newStreamService(accepting, config, description.Methods))
 	healthapi.RegisterHealthServer(auxiliaryRegistrar{server, func(c *connection) *share { return c.healthRequests }}, &healthService{isServing: config.IsServing})
 	reflection.Register(auxiliaryRegistrar{server, func(c *connection) *share { return c.reflectionRequests }})
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{server, newLimits(), ctx, cancel, stopBatches}
+	return &Server{server, newLimits(), ctx, cancel, stopStreams}
 }
 
 // Serve accepts connections until Stop.
@@ -120,6 +120,6 @@ func (s *Server) Stop(grace time.Duration) {
 		s.closeConnections()
 		s.grpc.Stop()
 	}).Stop()
-	s.stopBatches()
+	s.stopStreams()
 	s.grpc.GracefulStop()
 }

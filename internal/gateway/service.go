@@ -118,7 +118,8 @@ func (s *service) Commit(ctx context.Context, request *gatewayapi.CommitRequest)
 	if err = cmp.Or(checkRequest(ctx, request), err); err != nil {
 		return nil, database.RefuseDetached(ctx, token, err)
 	}
-	return &gatewayapi.CommitResponse{}, database.CommitDetached(ctx, token, operations...)
+	timestamp, err := database.CommitDetachedWithTimestamp(ctx, token, operations...)
+	return &gatewayapi.CommitResponse{Timestamp: timestamp}, err
 }
 
 func (s *service) Rollback(ctx context.Context, request *gatewayapi.RollbackRequest) (*gatewayapi.RollbackResponse, error) {

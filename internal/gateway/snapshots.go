@@ -7,6 +7,7 @@ import (
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 func (s *service) OpenSnapshot(ctx context.Context, request *gatewayapi.OpenSnapshotRequest) (*gatewayapi.OpenSnapshotResponse, error) {
@@ -16,7 +17,11 @@ func (s *service) OpenSnapshot(ctx context.Context, request *gatewayapi.OpenSnap
 	}
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, client.DefaultTransactionTimeout)
 	token, err := database.OpenDetachedSnapshot(ctx, request.Start, request.End, timeout)
-	return &gatewayapi.OpenSnapshotResponse{SnapshotToken: token}, err
+	if err != nil {
+		return nil, err
+	}
+	state, err := txnclient.DecodeSnapshotToken(token)
+	return &gatewayapi.OpenSnapshotResponse{SnapshotToken: token, Timestamp: state.GetTimestamp()}, err
 }
 
 func (s *service) ReadSnapshot(ctx context.Context, request *gatewayapi.ReadSnapshotRequest) (*gatewayapi.ReadSnapshotResponse, error) {

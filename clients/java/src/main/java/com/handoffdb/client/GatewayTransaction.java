@@ -67,8 +67,8 @@ final class GatewayTransaction {
     return response.toBuilder().clearToken().build();
   }
 
-  /** Throws a CallFailure only if the transaction is certain not to commit. */
-  void commit(List<Operation> operations, Deadline deadline) throws CallFailure {
+  /** Returns the timestamp. Throws a CallFailure only if the transaction cannot commit. */
+  long commit(List<Operation> operations, Deadline deadline) throws CallFailure {
     if (deadline.isExpired() || Thread.currentThread().isInterrupted()) {
       throw new CallFailure(Status.CANCELLED,
           "the timeout passed or the thread was interrupted before the commit was sent");
@@ -76,7 +76,8 @@ final class GatewayTransaction {
     CommitRequest.Builder request = CommitRequest.newBuilder();
     operations.forEach(operation -> request.addOperations(operation.getMessage()));
     try {
-      callMethod(GatewayGrpc.getCommitMethod(), () -> request.setToken(token).build(), deadline);
+      return callMethod(GatewayGrpc.getCommitMethod(), () -> request.setToken(token).build(),
+          deadline).getTimestamp();
     } catch (CallFailure failure) {
       if (failure.excludesCommit()) {
         throw failure;

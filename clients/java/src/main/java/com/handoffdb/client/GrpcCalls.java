@@ -16,19 +16,24 @@ import java.util.concurrent.CompletableFuture;
 final class GrpcCalls {
   private GrpcCalls() {}
 
+  /** Returns a call that has not started. {@code deadline} may be null. */
+  static <Q, R> ClientCall<Q, R> newCall(
+      Channel channel, MethodDescriptor<Q, R> method, Deadline deadline) {
+    // Like a batched call, this one must not end with the gRPC context of the application's thread.
+    Context previous = Context.ROOT.attach();
+    try {
+      return channel.newCall(method, CallOptions.DEFAULT.withDeadline(deadline));
+    } finally {
+      Context.ROOT.detach(previous);
+    }
+  }
+
   /**
    * Returns a future of all responses, or of a {@link CallFailure}. Cancelling it cancels the call.
    */
   static <Q, R> CompletableFuture<List<R>> startCall(
       Channel channel, MethodDescriptor<Q, R> method, Q request, Deadline deadline) {
-    ClientCall<Q, R> call;
-    // Like a batched call, this one must not end with the gRPC context of the application's thread.
-    Context previous = Context.ROOT.attach();
-    try {
-      call = channel.newCall(method, CallOptions.DEFAULT.withDeadline(deadline));
-    } finally {
-      Context.ROOT.detach(previous);
-    }
+    ClientCall<Q, R> call = newCall(channel, method, deadline);
     CompletableFuture<List<R>> future = new CompletableFuture<>();
     ClientCalls.asyncServerStreamingCall(call, request, new StreamObserver<R>() {
       private final List<R> responses = new ArrayList<>();

@@ -95,15 +95,19 @@ public final class HandoffClient implements AutoCloseable {
   }
 
   /** Commits like {@link #apply(List)}. */
-  public void apply(Operation... operations) {
-    apply(List.of(operations));
+  public long apply(Operation... operations) {
+    return apply(List.of(operations));
   }
 
-  /** Commits {@code operations} atomically, in one call. It reruns like {@link #runTransaction}. */
-  public void apply(List<Operation> operations) {
-    runTransaction(transaction -> {
+  /**
+   * Commits {@code operations} atomically, in one call. It reruns like {@link #runTransaction}.
+   *
+   * @return what {@link Transaction#getCommitTimestamp} does
+   */
+  public long apply(List<Operation> operations) {
+    return runTransaction(transaction -> {
       transaction.commit(operations);
-      return null;
+      return transaction.getCommitTimestamp();
     });
   }
 
@@ -152,7 +156,18 @@ public final class HandoffClient implements AutoCloseable {
         .setTimeoutMs((int) ClientConfig.validateTimeout(lifetime).toMillis())
         .build();
     var response = executeRead(new UnaryRequest<>(GatewayGrpc.getOpenSnapshotMethod(), request));
-    return new Snapshot(this, response.getSnapshotToken());
+    return new Snapshot(this, response.getSnapshotToken(), response.getTimestamp());
+  }
+
+  /**
+   * Passes the commits of a change feed to {@code consumer} in timestamp order, and waits for
+   * further ones. It continues on another gateway by itself.
+   *
+   * @throws FeedException if the feed cannot continue without a gap
+   * @throws UnavailableException if the feed makes no progress within the timeout
+   */
+  public void readFeed(FeedOptions options, FeedConsumer consumer) {
+    new FeedReader(gateways, this::newDeadline, options, consumer).readFeed();
   }
 
   /** Returns a final status. It aborts an undecided transaction, so no late commit can follow. */

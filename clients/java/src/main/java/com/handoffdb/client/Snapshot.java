@@ -22,9 +22,11 @@ public final class Snapshot implements AutoCloseable {
 
   private final HandoffClient client;
   private final ByteString token;
+  private final long timestamp;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  Snapshot(HandoffClient client, ByteString token) {
+  Snapshot(HandoffClient client, ByteString token, long timestamp) {
+    this.timestamp = timestamp;
     this.client = client;
     this.token = token;
   }
@@ -47,6 +49,11 @@ public final class Snapshot implements AutoCloseable {
   /** Returns the rows like {@link #scan}, in descending key order. */
   public Stream<Row> scanReverse(KeyRange range) {
     return streamRows(range, true);
+  }
+
+  /** Returns the highest {@link Transaction#getCommitTimestamp} that the snapshot includes. */
+  public long getTimestamp() {
+    return timestamp;
   }
 
   private Stream<Row> streamRows(KeyRange range, boolean isReversed) {

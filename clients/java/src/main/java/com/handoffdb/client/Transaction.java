@@ -29,6 +29,7 @@ public final class Transaction implements AutoCloseable {
   private final Map<ByteString, Write> bufferedWrites = new HashMap<>();
   private long bufferedBytes;
   private boolean isCommitted;
+  private long commitTimestamp;
   /** What further calls throw, or null while the transaction is open. */
   private RuntimeException endCause;
 
@@ -174,7 +175,7 @@ public final class Transaction implements AutoCloseable {
     allOperations.addAll(operations);
     operations.forEach(operation -> driver.recordKey(operation.getMessage().getKey()));
     try {
-      driver.commit(allOperations);
+      commitTimestamp = driver.commit(allOperations);
       isCommitted = true;
     } catch (CallFailure failure) {
       throw endWithFailure(failure);
@@ -182,6 +183,14 @@ public final class Transaction implements AutoCloseable {
       endCause = e;
       throw e;
     }
+  }
+
+  /**
+   * Returns the position of the transaction in feeds and snapshots, in Unix nanoseconds. It is
+   * meaningful only after a commit with writes.
+   */
+  public long getCommitTimestamp() {
+    return commitTimestamp;
   }
 
   /** Reports whether a condition must see a buffered write, or the commit may be too large. */

@@ -55,13 +55,9 @@ final class TransactionDriver {
     return result;
   }
 
-  void commit(List<Operation> operations) throws CallFailure {
-    if (homeKey != null) {
-      runStep((target, deadline) -> {
-        target.commit(operations, deadline);
-        return null;
-      });
-    }
+  /** Returns the commit timestamp. */
+  long commit(List<Operation> operations) throws CallFailure {
+    return homeKey == null ? 0 : runStep((target, deadline) -> target.commit(operations, deadline));
   }
 
   void rollback() {
