@@ -79,11 +79,15 @@ func (o *outbox) sendFrame(frame *peerFrame) {
 	}
 }
 
-func (o *outbox) flushSenders() {
+func (o *outbox) sendOpenFrames() {
 	for _, frame := range o.openFrames {
 		o.sendFrame(frame)
 	}
 	o.openFrames = o.openFrames[:0]
+}
+
+func (o *outbox) flushSenders() {
+	o.sendOpenFrames()
 	for _, sender := range o.senders {
 		sender.Flush()
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/claims"
 	"github.com/handoffdb/handoffdb/internal/partition/digest"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
+	"github.com/handoffdb/handoffdb/internal/partition/proposal"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/partition/rejoin"
@@ -41,7 +42,8 @@ type Config struct {
 // ReplicaStore is all replicas of a node.
 type ReplicaStore struct {
 	Config
-	workers []*worker
+	workers  []*worker
+	batchers proposal.BatcherGroup
 	// LeaderChanges reports the leaders of the replicas to clients.
 	LeaderChanges *leaderwatch.Publisher
 

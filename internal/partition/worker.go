@@ -125,7 +125,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	w.digests = digest.NewService(loop, w.runtime, &replicaStore.digestPacer)
 	w.prefetcher = prefetch.New(loop, w.runtime, replicaStore.Settings.StepBytes)
 	w.permits = admission.NewWindow(w.loop, replicaStore.Metrics, replicaStore.Settings.MinPermitCount, replicaStore.LoopCount)
-	w.batcher = proposal.NewBatcher(w.loop, w.permits, replicaStore.Settings.BusyProposalCount)
+	w.batcher = replicaStore.batchers.NewBatcher(w.loop, w.permits, replicaStore.Settings.BusyProposalCount)
 	w.elections = consensus.Scheduler{Loop: loop, Metrics: w.metrics, GetRandom: w.runtime.GetRandom}
 	w.resources.GetRoute = replicaStore.Directory.GetRoute
 	w.resources.Feeds.LoopCount = replicaStore.LoopCount
@@ -145,7 +145,9 @@ func (w *worker) endTurn() {
 	w.dirty = w.dirty[:0]
 	w.logs.SubmitRecords()
 	w.permits.GrantPermits()
-	w.outbox.flushSenders()
+	if w.outbox.sendOpenFrames(); len(w.outbox.senders) > 0 && !w.loop.DeferOutput() {
+		w.outbox.flushSenders()
+	}
 	w.progress.turnCount.Add(1)
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxDefaultLoopCount reflects that more loops batch less.
-	maxDefaultLoopCount = 4
+	// maxDefaultLoopCount reflects that more loops batch less, and divide the node's memory limits.
+	maxDefaultLoopCount = 8
 	// ballastBytes is the least that the node allocates between two garbage
 	// collections. See journal/transport.md.
 	ballastBytes = 64 << 20
@@ -26,9 +26,8 @@ const (
 // take no memory. A higher GOGC would also multiply a large heap.
 var ballast []byte
 
-// GetDefaultLoopCount returns a number of data loops that leaves half of the
-// cores to connections, the log and compactions.
-func GetDefaultLoopCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxDefaultLoopCount) }
+// GetDefaultLoopCount returns one data loop per core. An idle loop takes no thread.
+func GetDefaultLoopCount() int { return min(runtime.GOMAXPROCS(0), maxDefaultLoopCount) }
 
 // prepareHeap allocates the ballast, and requests huge pages for the addresses after it, which
 // the allocator uses first. The runtime never requests them, and most kernels wait for a request.

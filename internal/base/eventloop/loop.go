@@ -39,8 +39,11 @@ type Loop struct {
 	timers            timerHeap
 	timerSequence     uint64
 	endTurn           func()
-	// observeCallback may be nil.
+	// observeCallback and isOtherWorkNext may be nil.
 	observeCallback func()
+	isOtherWorkNext func() bool
+	// isOutputDeferred is the result of DeferOutput in this turn, and wasOutputDeferred that in the previous one.
+	isOutputDeferred, wasOutputDeferred bool
 }
 
 // New returns a loop that reads the monotonic time from clock. It calls wake,
@@ -56,6 +59,17 @@ func (l *Loop) SetEndTurn(endTurn func()) { l.endTurn = endTurn }
 // SetCallbackObserver registers a function that precedes every callback and timer.
 // The simulator advances its clock in it.
 func (l *Loop) SetCallbackObserver(observe func()) { l.observeCallback = observe }
+
+// SetSharingCheck registers a function that reports whether brief work of other loops would run
+// between this turn and the next one.
+func (l *Loop) SetSharingCheck(isOtherWorkNext func() bool) { l.isOtherWorkNext = isOtherWorkNext }
+
+// DeferOutput reports whether the end of this turn should leave its connections unflushed, so that
+// other loops add their messages to the same packets. Another turn then follows at once, in which it reports false.
+func (l *Loop) DeferOutput() bool {
+	l.isOutputDeferred = !l.wasOutputDeferred && l.isOtherWorkNext != nil && l.isOtherWorkNext()
+	return l.isOutputDeferred
+}
 
 func (l *Loop) runCallback(callback func()) {
 	if l.observeCallback != nil {
@@ -134,7 +148,9 @@ func (l *Loop) RunTurn() (deadline time.Duration) {
 	l.mutex.Unlock()
 	l.now = l.clock()
 	l.callbackTime, l.queueDelay = l.now, 0
-	isBulk := l.selectBulkTurn()
+	l.isOutputDeferred, l.wasOutputDeferred = false, l.isOutputDeferred
+	// Deferred output must not wait for a bulk turn.
+	isBulk := l.selectBulkTurn() && !l.wasOutputDeferred
 	if isBulk {
 		l.runClass(ClassBulk, l.now+bulkTurnDuration, maxTurnCallbacks)
 	} else {
@@ -144,7 +160,7 @@ func (l *Loop) RunTurn() (deadline time.Duration) {
 	l.endTurn()
 
 	switch {
-	case l.recordTurn(isBulk) > 0:
+	case l.recordTurn(isBulk) > 0 || l.isOutputDeferred:
 		return l.now
 	case len(l.timers) > 0:
 		return l.timers[0].deadline

@@ -1,9 +1,12 @@
 package eventloop
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestTurnRunsCallbacksThenDueTimersThenEndTurn(t *testing.T) {
@@ -36,4 +39,15 @@ func TestBacklogIsDividedIntoTurns(t *testing.T) {
 			t.Errorf("deadline is %d and backlog %d, expected %d and %d", deadline, loop.GetBacklog(), expectedDeadline, expectedBacklog)
 		}
 	}
+}
+
+func TestDeferredOutputLeavesInNextTurnAheadOfBulkWork(t *testing.T) {
+	loop := New(func() time.Duration { return 0 }, func() {})
+	loop.SetSharingCheck(func() bool { return true })
+	var events []string
+	loop.SetEndTurn(func() { events = append(events, fmt.Sprint("deferred: ", loop.DeferOutput())) })
+	require.Zero(t, loop.RunTurn())
+	loop.Schedule(ClassBulk, func() { events = append(events, "bulk") })
+	require.Zero(t, loop.RunTurn())
+	require.Equal(t, []string{"deferred: true", "deferred: false"}, events)
 }

@@ -20,6 +20,7 @@ type loopTask struct {
 func (p *Poller) NewLoop() *eventloop.Loop {
 	t := &loopTask{poller: p}
 	t.Loop = eventloop.New(p.clock, t.wakeLoop)
+	t.SetSharingCheck(t.isOtherWorkNext)
 	p.loops = append(p.loops, t)
 	t.wakeLoop()
 	return t.Loop
@@ -35,6 +36,18 @@ func (t *loopTask) wakeLoop() {
 	if needsSignal {
 		p.queue.signal()
 	}
+}
+
+// isOtherWorkNext holds only for a lightly loaded node, where a packet costs more than a turn.
+func (t *loopTask) isOtherWorkNext() bool {
+	p := t.poller
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.hasReadyTaskLocked() || len(p.idleWorkers) < len(p.workers)-1 || p.clock()-t.Now() >= maxSharedDuration {
+		return false
+	}
+	next := p.ready[p.firstReadyIndex].loop
+	return next != nil && next.GetBacklog() > 0 && next.GetBacklog() < maxSharedBacklog
 }
 
 func (t *loopTask) queueLocked() {

@@ -1,6 +1,8 @@
 package proposal
 
 import (
+	"sync/atomic"
+
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/partition/admission"
 )
@@ -17,6 +19,7 @@ type Batcher struct {
 	loop         *eventloop.Loop
 	window       *admission.Window
 	busyCount    int
+	group        *BatcherGroup
 	deferral     outcomeDeferral
 	spareBuffers [][]byte
 	// chunkBuffer holds the command of the latest handoff chunk. One of the spare buffers would
@@ -26,17 +29,27 @@ type Batcher struct {
 	chunkQueue  *Queue
 }
 
+// BatcherGroup is the batchers of one node, whose batches share the syncs of its log and the packets
+// of its connections. The zero value is empty.
+type BatcherGroup struct {
+	members []*Batcher
+	// batchCount counts the batches of the loops that are not busy.
+	batchCount atomic.Uint64
+}
+
 // NewBatcher returns the batcher of loop, which is busy from busyCount unapplied proposals on.
-// Its queues count their proposals in window.
-func NewBatcher(loop *eventloop.Loop, window *admission.Window, busyCount int) *Batcher {
-	return &Batcher{loop: loop, window: window, busyCount: busyCount}
+// Its queues count their proposals in window. No loop of the group may be running yet.
+func (g *BatcherGroup) NewBatcher(loop *eventloop.Loop, window *admission.Window, busyCount int) *Batcher {
+	b := &Batcher{loop: loop, window: window, busyCount: busyCount, group: g}
+	g.members = append(g.members, b)
+	return b
 }
 
 // NewQueue returns the queue of one term. wake must schedule a call of its IsBatchDue.
 func (b *Batcher) NewQueue(wake func()) Queue { return Queue{batcher: b, wake: wake} }
 
 // Tick releases the deferred outcomes, so the loop must tick after each proposal.
-func (b *Batcher) Tick() { b.deferral.tick() }
+func (b *Batcher) Tick() { b.deferral.tick(b) }
 
 func (b *Batcher) isBusy() bool { return b.window.GetProposalCount() >= b.busyCount }
 

@@ -154,7 +154,7 @@ func (q *Queue) ExpediteBatch() {
 // error. The leader must then step down, which its transactions see as a failover.
 func (q *Queue) SubmitBatch(unappliedBytes int, propose func([]raftlog.Entry)) error {
 	q.hasOnlyDeferredOutcomes = false
-	defer q.batcher.deferral.recordBatch()
+	defer q.batcher.deferral.recordBatch(q.batcher)
 	count := 0
 	for ; count < len(q.unsubmitted) && unappliedBytes < maxUnappliedBytes; count++ {
 		if len(q.unsubmitted[count].Data) > api.MaxEntryBytes {

@@ -23,11 +23,30 @@ type testQueue struct {
 	isWoken bool
 }
 
-func newTestQueue() *testQueue {
+func newTestQueue() *testQueue { return addTestQueue(&BatcherGroup{}) }
+
+func addTestQueue(group *BatcherGroup) *testQueue {
 	q := &testQueue{}
 	loop := eventloop.New(func() time.Duration { return q.now }, func() {})
-	q.Queue = NewBatcher(loop, admission.NewWindow(loop, &metrics.Counters{}, 64, 1), testBusyCount).NewQueue(func() { q.isWoken = true })
+	q.Queue = group.NewBatcher(loop, admission.NewWindow(loop, &metrics.Counters{}, 64, 1), testBusyCount).NewQueue(func() { q.isWoken = true })
 	return q
+}
+
+func (q *testQueue) completeBatch(t *testing.T) {
+	q.AddCommand(&logpb.Command{}, nil)
+	q.submitDueBatch(t, 0)
+	q.PopProposal()
+}
+
+func (q *testQueue) tickAfter(delay time.Duration) {
+	q.now += delay
+	q.batcher.loop.RunTurn()
+	q.batcher.Tick()
+}
+
+func (q *testQueue) addCommittedOutcome() {
+	finish := &api.Finish{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}}
+	q.AddCommand(&logpb.Command{Body: &logpb.Command_Finish{Finish: finish}}, nil)
 }
 
 func (q *testQueue) submitDueBatch(t *testing.T, unappliedBytes int) (entryCount int) {
@@ -54,16 +73,33 @@ func TestBusyLoopDelaysBatchUntilTimeout(t *testing.T) {
 
 func TestCommittedOutcomeWaitsAtMostUntilNextTick(t *testing.T) {
 	q := newTestQueue()
-	for range minDeferringBatchCount {
-		q.AddCommand(&logpb.Command{}, nil)
-		q.submitDueBatch(t, 0)
-		q.PopProposal()
-	}
-	q.batcher.Tick()
-	finish := &api.Finish{Outcome: &api.Outcome{State: api.TransactionState_TRANSACTION_STATE_COMMITTED}}
-	q.AddCommand(&logpb.Command{Body: &logpb.Command_Finish{Finish: finish}}, nil)
+	q.completeBatch(t)
+	q.tickAfter(maxDeferringBatchInterval)
+	q.addCommittedOutcome()
 	require.False(t, q.IsBatchDue(false))
 	q.batcher.Tick()
+	require.True(t, q.IsBatchDue(false))
+}
+
+func TestCommittedOutcomeDoesNotWaitOnQuietNode(t *testing.T) {
+	q := newTestQueue()
+	q.completeBatch(t)
+	q.tickAfter(2 * maxDeferringBatchInterval)
+	q.addCommittedOutcome()
+	require.True(t, q.IsBatchDue(false))
+}
+
+func TestCommittedOutcomeJoinsBatchOfAnotherLoop(t *testing.T) {
+	group := &BatcherGroup{}
+	q, other := addTestQueue(group), addTestQueue(group)
+	other.completeBatch(t)
+	q.tickAfter(maxDeferringBatchInterval)
+	q.addCommittedOutcome()
+	require.False(t, q.IsBatchDue(false))
+	q.isWoken = false
+	other.completeBatch(t)
+	q.batcher.loop.RunTurn()
+	require.True(t, q.isWoken)
 	require.True(t, q.IsBatchDue(false))
 }
 
