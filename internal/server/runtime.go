@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/poller"
+	"github.com/handoffdb/handoffdb/internal/disk/wal"
 	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
@@ -25,14 +26,15 @@ func newRuntime(disk *diskMonitor, dataLoopCount int) (*systemRuntime, error) {
 	startTime := time.Now()
 	clock := func() time.Duration { return time.Since(startTime) }
 	control, controlErr := poller.New(clock, 1)
-	data, dataErr := poller.New(clock, dataLoopCount)
+	data, dataErr := poller.New(clock, dataLoopCount+1) // The log's writer joins it.
 	return &systemRuntime{disk: disk, control: control, data: data}, errors.Join(controlErr, dataErr)
 }
 
 // start runs the loops, once the node is constructed.
-func (r *systemRuntime) start(log env.Log) {
+func (r *systemRuntime) start(log *wal.Log) {
 	go r.control.Run(context.Background())
 	go r.data.Run(context.Background())
+	log.JoinPoller(r.data)
 	go r.paceRuntimeMonitor(log)
 }
 

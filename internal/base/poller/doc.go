@@ -13,7 +13,8 @@
 //
 // An idle worker or [Waiter] waits for an event queue in the runtime's network poller, and is woken
 // through that queue, never through a channel. The thread that polls the network runs it, and nobody
-// polls meanwhile, so a goroutine that it wakes runs next on the same thread.
+// polls meanwhile, so a goroutine that it wakes runs next on the same thread. Two that become ready
+// at once still wake a second thread, which the log's writer avoids with [Waiter.JoinPoller].
 //
 // See journal/io-path.md.
 package poller

@@ -30,7 +30,7 @@ type Poller struct {
 	file  *os.File
 	raw   syscall.RawConn
 	loops []*loopTask
-	// workers has one element per loop, so a loop that blocks leaves each of the others a worker.
+	// workers has one element per loop and per Waiter that joins, so one that blocks leaves each of the others a worker.
 	workers []*worker
 
 	mutex        sync.Mutex
@@ -49,14 +49,15 @@ type Poller struct {
 	isStopped                bool
 }
 
-// New returns a Poller whose descriptors stay open for the life of the process. clock is monotonic.
-func New(clock func() time.Duration, loopCount int) (*Poller, error) {
+// New returns a Poller whose descriptors stay open for the life of the process. clock is monotonic, and
+// workerCount is the number of its loops and Waiters.
+func New(clock func() time.Duration, workerCount int) (*Poller, error) {
 	queue, err := newEventQueue()
 	if err != nil {
 		return nil, fmt.Errorf("create the event queue of the loops: %w", err)
 	}
 	p := &Poller{clock: clock, queue: queue, readersByKey: map[int32]*Reader{}, timerDeadline: eventloop.NoDeadline}
-	for range loopCount {
+	for range workerCount {
 		w, err := newWorker(p)
 		if err != nil {
 			return nil, err
@@ -154,6 +155,17 @@ func (p *Poller) queueReadersLocked(keys []int32) {
 		if reader := p.readersByKey[key]; reader != nil && reader.isWaiting.CompareAndSwap(true, false) {
 			p.ready = append(p.ready, task{reader: reader})
 		}
+	}
+}
+
+// queueReader requires that the caller has cleared the isWaiting of reader.
+func (p *Poller) queueReader(reader *Reader) {
+	p.mutex.Lock()
+	p.ready = append(p.ready, task{reader: reader})
+	needsSignal := p.isPolling
+	p.mutex.Unlock()
+	if needsSignal {
+		p.queue.signal()
 	}
 }
 

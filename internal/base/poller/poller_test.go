@@ -226,3 +226,42 @@ func TestReaderEndsWhenEitherSideCloses(t *testing.T) {
 		require.Error(t, <-ended)
 	}
 }
+
+// The body runs by itself at first, and as a task of the poller from round 100 on.
+func TestWaiterReceivesSignalsAndTimersBeforeAndAfterJoiningPoller(t *testing.T) {
+	const roundCount = 2000
+	p, loops := startLoops(t, 2)
+	waiter, err := poller.NewWaiter()
+	require.NoError(t, err)
+	var signaledCount atomic.Int64
+	sendSignal := func() {
+		signaledCount.Add(1)
+		waiter.Signal()
+	}
+	var senders sync.WaitGroup
+	waiter.Run(func() {
+		for round := range int64(roundCount) {
+			if round == 100 {
+				waiter.JoinPoller(p)
+			}
+			if round%2 == 0 {
+				senders.Go(sendSignal)
+			} else {
+				senders.Add(1)
+				loops[0].Post(func() {
+					defer senders.Done()
+					sendSignal()
+				})
+			}
+			waiter.WaitUntil(func() bool { return signaledCount.Load() > round })
+			if round%20 == 0 {
+				deadline := time.Now().Add(100 * time.Microsecond)
+				waiter.SignalAfter(100 * time.Microsecond)
+				waiter.WaitUntil(func() bool { return !time.Now().Before(deadline) })
+			}
+		}
+	})
+	senders.Wait()
+	require.EqualValues(t, roundCount, signaledCount.Load())
+	require.NoError(t, waiter.Close())
+}

@@ -124,6 +124,9 @@ func (r *Reader) registerSocket() error {
 
 func (r *Reader) unregisterSocket() {
 	p := r.poller
+	if p == nil {
+		return // The reader belongs to a Waiter that has joined no poller.
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.readersByKey[r.key] == r {

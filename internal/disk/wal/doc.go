@@ -8,8 +8,8 @@
 // disk, and a segment is a quarter of the interval instead of 32 MiB.
 //
 // On Linux a group is one asynchronous write with O_DIRECT and O_DSYNC. The writer waits for records
-// and completions in a poller.Waiter, so it usually runs on the thread of the loop that woke it. It
-// is a goroutine of its own because even io_submit can block on a stalled disk.
+// and completions in a poller.Waiter. After JoinPoller it runs between the turns of the event loops,
+// on their thread. Even io_submit can block on a stalled disk, and another thread then takes over the loops.
 //
 // # The end of the log
 //

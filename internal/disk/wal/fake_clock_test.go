@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/handoffdb/handoffdb/internal/base/poller"
 )
 
 // channelWaiter is a writerWaiter that works with the clock of package synctest.
@@ -18,6 +20,10 @@ func getFakeClockOptions(fileSystem vfs.FS) Options {
 	options.waiter, waiter.timer = waiter, time.AfterFunc(math.MaxInt64, waiter.Signal)
 	return options
 }
+
+func (w *channelWaiter) Run(body func()) { body() }
+
+func (w *channelWaiter) JoinPoller(*poller.Poller) {}
 
 func (w *channelWaiter) Signal() {
 	select {

@@ -58,6 +58,8 @@ type Options struct {
 
 // writerWaiter is a *poller.Waiter, except in tests with a fake clock.
 type writerWaiter interface {
+	Run(body func())
+	JoinPoller(p *poller.Poller)
 	Signal()
 	SignalAfter(delay time.Duration)
 	WaitUntil(isDone func() bool)
@@ -174,7 +176,7 @@ func Open(directory string, options Options) (*Log, error) {
 	nextSequence, openedEnd := l.active.sequence+1, l.getSyncedEnd()
 	l.goroutines.Go(func() { l.updateMarker(openedEnd) })
 	l.goroutines.Go(func() { l.prepareSegments(nextSequence) })
-	l.goroutines.Go(l.runWriter)
+	l.goroutines.Go(func() { l.waiter.Run(l.runWriter) })
 	return l, nil
 }
 
@@ -192,6 +194,13 @@ func (l *Log) Append(record []byte, done func()) {
 		l.wakeWriterLocked()
 	}
 	l.mutex.Unlock()
+}
+
+// JoinPoller lets the workers of p run the writer, unless each of its syncs would block one. p must outlast Close.
+func (l *Log) JoinPoller(p *poller.Poller) {
+	if l.directory.direct != nil {
+		l.waiter.JoinPoller(p)
+	}
 }
 
 // GetPosition implements env.Log. Positions include the padding of each sync to
