@@ -204,6 +204,11 @@ func (n *Node) IsMetadataLeader() bool {
 	return !n.isExcluded() && n.directory.GetRoute(api.MetadataPartitionID).GetLeaderId() == n.id
 }
 
+// EstimateBacklog is GetBacklog, extrapolated from the event loop of partitionID.
+func (n *Node) EstimateBacklog(partitionID uint64) int {
+	return n.replicas.EstimateBacklog(partitionID) + n.loop.GetBacklog()
+}
+
 // GetBacklog returns the amount of input that the node has not yet processed.
 func (n *Node) GetBacklog() int { return n.replicas.GetBacklog() + n.loop.GetBacklog() }
 

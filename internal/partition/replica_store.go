@@ -203,6 +203,11 @@ func (s *ReplicaStore) ListDescriptors() (partitions []*api.Descriptor, version 
 // GetDescriptorVersion returns the version of ListDescriptors.
 func (s *ReplicaStore) GetDescriptorVersion() uint64 { return s.claims.GetDescriptorVersion() }
 
+// EstimateBacklog returns what GetBacklog would if all workers were like that of partitionID. It reads no other worker's memory.
+func (s *ReplicaStore) EstimateBacklog(partitionID uint64) int {
+	return len(s.workers) * s.getWorker(partitionID).loop.GetBacklog()
+}
+
 // GetBacklog returns the number of callbacks queued on the workers.
 func (s *ReplicaStore) GetBacklog() (backlog int) {
 	for _, w := range s.workers {

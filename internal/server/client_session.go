@@ -20,7 +20,8 @@ import (
 
 const (
 	// maxBacklog is the number of queued callbacks above which client readers
-	// pause: some tens of milliseconds of work. Peers are never paused, since
+	// pause at a request for a loop with more than its share: some tens of milliseconds of work.
+	// Peers are never paused, since
 	// their messages complete the work that was already admitted.
 	maxBacklog = 4096
 	// maxUnreadResponseBytes and maxDeferredCount pause the reader of a client that is slow
@@ -133,7 +134,7 @@ func (c *clientSession) waitForCapacity(request *api.Request) {
 		time.Sleep(pausePollInterval)
 	}
 	s := c.server
-	if request.GetRenewLease() != nil || s.node.GetBacklog() <= maxBacklog {
+	if request.GetRenewLease() != nil || s.node.EstimateBacklog(request.PartitionId) <= maxBacklog || s.node.GetBacklog() <= maxBacklog {
 		return
 	}
 	c.LeaveLoop()

@@ -19,6 +19,9 @@ const (
 	ballastBytes = 64 << 20
 	// hugePageHeapBytes covers the heap of a saturated node. See journal/cache-misses.md.
 	hugePageHeapBytes = 256 << 20
+	// heapSampleBytes is the mean distance between the samples of a heap profile. The runtime's
+	// default of 512 KiB takes 0.6% of a saturated node.
+	heapSampleBytes = 4 << 20
 )
 
 // ballast counts as live heap, so the collector lets a small heap grow by
@@ -32,6 +35,7 @@ func GetDefaultLoopCount() int { return min(runtime.GOMAXPROCS(0), maxDefaultLoo
 // prepareHeap allocates the ballast, and requests huge pages for the addresses after it, which
 // the allocator uses first. The runtime never requests them, and most kernels wait for a request.
 func prepareHeap() {
+	runtime.MemProfileRate = heapSampleBytes
 	ballast = make([]byte, ballastBytes)
 	hardware.AdviseHugePages(make([]byte, hugePageHeapBytes))
 	runtime.GC()

@@ -23,6 +23,7 @@ type tableFile struct {
 }
 
 func newTableFile(readable objstorage.Readable, descriptor uintptr) *tableFile {
+	disableAccessTime(descriptor)
 	file := &tableFile{Readable: readable, descriptor: descriptor}
 	file.handle = objstorage.MakeNoopReadHandle(file)
 	return file

@@ -8,3 +8,8 @@ func readPageCache(descriptor uintptr, data []byte, offset int64) (isComplete bo
 	byteCount, _ := unix.Preadv2(int(descriptor), [][]byte{data}, offset, unix.RWF_NOWAIT) // A blocking read reports the error.
 	return byteCount == len(data)
 }
+
+// disableAccessTime spares each read the check of the inode's times.
+func disableAccessTime(descriptor uintptr) {
+	_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_NOATIME) // It is refused for another user's file.
+}
