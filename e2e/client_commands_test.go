@@ -13,7 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
 )
 
-var transactionIDField = regexp.MustCompile(`,"txn_id":"[0-9a-f]{48}"`)
+var varyingFields = regexp.MustCompile(`,"txn_id":"[0-9a-f]{48}"|,"timestamp":"[^"]+"`)
 
 // commandCase is one run of a command. expected is its output without transaction IDs.
 type commandCase struct {
@@ -28,7 +28,7 @@ func (c *testCluster) checkCommands(testCases ...commandCase) {
 		command := c.newCommand(testCase.arguments...)
 		command.Stdin = strings.NewReader(testCase.input)
 		output, err := command.Output()
-		if actual := transactionIDField.ReplaceAllString(string(output), ""); actual != testCase.expected || (err != nil) != testCase.isFailure {
+		if actual := varyingFields.ReplaceAllString(string(output), ""); actual != testCase.expected || (err != nil) != testCase.isFailure {
 			c.t.Errorf("handoffdb %q with input %.200q printed %.400q and ended with %v, expected %.400q and failure %t",
 				testCase.arguments, testCase.input, actual, err, testCase.expected, testCase.isFailure)
 		}

@@ -57,7 +57,10 @@ var permissions = map[protoreflect.Name]struct {
 		"commit.header.id": useTransactionID, "commit.mutations.key": useKey, "commit.mutations.value": useUnchecked,
 		"commit.conditions.key": useKey, "commit.conditions.value": useUnchecked,
 	}},
-	"finish":      {applications, fieldUses{"finish.transaction_id": useTransactionID, "finish.outcome.key": useUnchecked}},
+	"finish": {applications, fieldUses{
+		"finish.transaction_id": useTransactionID, "finish.outcome.key": useUnchecked,
+		"finish.outcome.other_failed_keys": useUnchecked, "finish.outcome.passed_keys": useUnchecked,
+	}},
 	"keep_alive":  {applications, fieldUses{"keep_alive.transaction_ids": useTransactionID, "keep_alive.span": useUnchecked}},
 	"renew_lease": {applications, fieldUses{}},
 	"release":     {applications, fieldUses{"release.transaction_ids": useTransactionID, "release.fenced_ids": useTransactionID}},
