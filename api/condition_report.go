@@ -52,3 +52,12 @@ func (r *ConditionReport) addKey(keys *[][]byte, key []byte) {
 		*keys = append(*keys, key)
 	}
 }
+
+// GetConditionReportBytes returns what the outcome counts toward MaxConditionReportBytes.
+func (o *Outcome) GetConditionReportBytes() int {
+	byteCount := len(o.Key)
+	for _, key := range slices.Concat(o.OtherFailedKeys, o.PassedKeys) {
+		byteCount += len(key) + reportedKeyOverheadBytes
+	}
+	return byteCount
+}

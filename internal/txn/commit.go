@@ -226,6 +226,9 @@ func (m *Manager) reportAbort(c *transaction) {
 
 // logOutcome logs the outcome of c.
 func (m *Manager) logOutcome(c *transaction, outcome *api.Outcome) {
+	if outcome.Cause == api.AbortCause_ABORT_CAUSE_CONDITION_FAILED && !m.cluster.IsActive(format.ConditionReports) {
+		outcome.OtherFailedKeys, outcome.PassedKeys = nil, nil
+	}
 	isAwaited := c.HasDependents() || len(c.record.Observers)+len(c.snapshotWaiters)+c.spilledBytes > 0
 	if c.isCommitted = outcome.IsCommitted(); !c.isCommitted {
 		if c.state != stateAborted {

@@ -11,6 +11,9 @@ const ClusterIdentity Feature = 2
 // ClusterPolicy stores and gossips an api.ClusterPolicy.
 const ClusterPolicy Feature = 4
 
+// ConditionReports lists several keys in an outcome, which a client passes on to the other participants.
+const ConditionReports Feature = 4
+
 // FiveVoters lets a partition grow to five voters, whose Raft messages carry recovery counts.
 const FiveVoters Feature = 4
 

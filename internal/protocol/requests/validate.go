@@ -164,6 +164,7 @@ func validateFinish(c requestCheck, request *api.Request) error {
 	if len(outcome.Key) > 0 {
 		c.record(api.ValidateKey(outcome.Key))
 	}
+	c.checkCount("bytes of reported keys", outcome.GetConditionReportBytes(), api.MaxConditionReportBytes)
 	return c.err
 }
 
