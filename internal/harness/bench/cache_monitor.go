@@ -40,7 +40,8 @@ func (h *Harness) startCacheMonitor(ctx context.Context) (monitor *cacheMonitor,
 func (m *cacheMonitor) sampleNode(ctx context.Context, nodeID uint64) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	status, err := m.harness.admin.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{})
+	// The status of 1,000 replicas, 20 times a second, would take a fifth of a core from the node.
+	status, err := m.harness.admin.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{LoadOnly: true})
 	if err != nil {
 		return
 	}
