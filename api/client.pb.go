@@ -37,6 +37,9 @@ const (
 	Permit_PERMIT_GRANTED Permit = 2
 	// The request continues a started transaction, or is resent.
 	Permit_PERMIT_EXEMPT Permit = 3
+	// Like ASSUMED, for a transaction that has had its turn in the long queue of another loop.
+	// A response with a free permit allows the next such request, and no other.
+	Permit_PERMIT_BORROWED Permit = 4
 )
 
 // Enum value maps for Permit.
@@ -46,12 +49,14 @@ var (
 		1: "PERMIT_ASSUMED",
 		2: "PERMIT_GRANTED",
 		3: "PERMIT_EXEMPT",
+		4: "PERMIT_BORROWED",
 	}
 	Permit_value = map[string]int32{
 		"PERMIT_UNSPECIFIED": 0,
 		"PERMIT_ASSUMED":     1,
 		"PERMIT_GRANTED":     2,
 		"PERMIT_EXEMPT":      3,
+		"PERMIT_BORROWED":    4,
 	}
 )
 
@@ -4271,12 +4276,13 @@ const file_client_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"K\n" +
 	"\x05Drain\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12(\n" +
-	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId*[\n" +
+	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId*p\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x12PERMIT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePERMIT_ASSUMED\x10\x01\x12\x12\n" +
 	"\x0ePERMIT_GRANTED\x10\x02\x12\x11\n" +
-	"\rPERMIT_EXEMPT\x10\x03*\x8b\x02\n" +
+	"\rPERMIT_EXEMPT\x10\x03\x12\x13\n" +
+	"\x0fPERMIT_BORROWED\x10\x04*\x8b\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ERROR_CODE_NOT_LEADER\x10\x01\x12\x1c\n" +

@@ -1019,7 +1019,7 @@ type Routes struct {
 	Nodes []*NodeInfo `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Ordered by partition ID.
 	Leaders []*LeaderHint `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	// In response to GetRoutes.after_leader_version. A node of format version 3 sends none, and answers at once.
+	// In response to GetRoutes.local_leaders. A node of format version 3 sends none, and answers at once.
 	LeaderVersion uint64 `protobuf:"varint,610,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -21,14 +21,17 @@ func (r *Request) IsLongPoll() bool {
 
 // HasPermit reports whether the request used a permit, so that its response describes the loop's window.
 func (r *Request) HasPermit() bool {
-	return r.Permit == Permit_PERMIT_ASSUMED || r.Permit == Permit_PERMIT_GRANTED
+	return r.Permit.IsRefusable() || r.Permit == Permit_PERMIT_GRANTED
 }
+
+// IsRefusable reports whether an overloaded loop refuses a request with this permit.
+func (p Permit) IsRefusable() bool { return p == Permit_PERMIT_ASSUMED || p == Permit_PERMIT_BORROWED }
 
 // IsUngranted reports whether the request begins a transaction or a read, without a permit
 // that the node has granted.
 func (r *Request) IsUngranted() bool {
 	if r.Permit != Permit_PERMIT_UNSPECIFIED {
-		return r.Permit == Permit_PERMIT_ASSUMED
+		return r.Permit.IsRefusable()
 	}
 	switch body := r.Body.(type) {
 	case *Request_Statement:

@@ -130,7 +130,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 	p.call = router.Call{Request: &api.Request{Body: &api.Request_Commit{Commit: commit}}}
 	isDistributed := len(commit.Participants) > 1
 	commit.Header.Started = commit.Header.Started || isDistributed
-	if !t.isDetached() && (!isDistributed && t.sequence == 1 || p.permit == api.Permit_PERMIT_ASSUMED) {
+	if !t.isDetached() && (!isDistributed && t.sequence == 1 || p.permit.IsRefusable()) {
 		p.call.Shedding = router.ShedUnexecuted
 	}
 	if commit.ReadOnly {

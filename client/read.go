@@ -8,6 +8,9 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
+// maxBatchPageRows keeps the time for which a page of batch work delays other calls below a millisecond.
+const maxBatchPageRows = 512
+
 // page holds all rows of a range read before boundary.
 type page struct {
 	rows     []*api.Row
@@ -124,6 +127,9 @@ func (c *Client) readPage(ctx context.Context, view readView, bounds *api.RangeR
 func (c *Client) readPartitionPage(ctx context.Context, view readView, bounds *api.RangeRead) (first page, part *api.RangeRead, err error) {
 	result, err := c.executeRead(ctx, view, bounds.GetFirstKey(), func(span *api.Descriptor) *api.Read {
 		part = bounds.GetPartInside(span)
+		if api.GetPriority(ctx) == api.PriorityBatch && (part.Limit == 0 || part.Limit > maxBatchPageRows) {
+			part.Limit = maxBatchPageRows
+		}
 		return &api.Read{Range: part}
 	})
 	if err == nil && bounds.HasOptions() != result.GetHasRangeOptions() {

@@ -41,7 +41,7 @@ func init() {
 			"--endpoints it runs on a temporary cluster. docs/benchmarks.md defines the figures.",
 	}
 	command.AddCommand(newBenchPaymentsCommand(), newBenchStormCommand(), newBenchLargeTxnCommand(), newBenchDoubleSwitchCommand(),
-		newBenchFailoverCommand(), newBenchRollingUpgradeCommand(), newBenchHotAccountCommand(), newBenchHotKeyCommand(), newBenchOverloadCommand(),
+		newBenchFailoverCommand(), newBenchRollingUpgradeCommand(), newBenchHotAccountCommand(), newBenchHotKeyCommand(), newBenchOverloadCommand(), newBenchBatchCommand(),
 		newBenchHotRangeCommand(), newBenchRegionsCommand(), newBenchMergeCommand(), newBenchSplitKeysCommand())
 	rootCommand.AddCommand(command)
 }

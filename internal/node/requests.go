@@ -73,7 +73,13 @@ func newRefusal(format string, arguments ...any) *api.Response {
 
 func (n *Node) getRoutes(request *api.GetRoutes) *api.Routes {
 	if request.LocalLeaders {
-		return &api.Routes{Leaders: n.directory.ListLeaders(maxLeaderHints)}
+		// The list includes every change up to a version that is read before it.
+		version := n.replicas.LeaderChanges.GetVersion()
+		leaders := n.directory.ListLeaders(maxLeaderHints)
+		if len(leaders) == maxLeaderHints {
+			version = 0
+		}
+		return &api.Routes{Leaders: leaders, LeaderVersion: version}
 	}
 	routes := &api.Routes{Nodes: n.directory.ListNodeEntries()}
 	if request.PartitionId == 0 {

@@ -70,7 +70,10 @@ func (c *call) Respond(response *api.Response) {
 		c.worker.metrics.ObserveCommitLatency(c.worker.loop.Now() - c.arrivalTime)
 	}
 	if c.request.HasPermit() || c.request.GetAcquirePermits() != nil {
-		c.worker.permits.DescribeWindow(response)
+		c.worker.permits.DescribeWindow(c.request, response)
+	}
+	if c.request.IsBatch {
+		c.worker.permits.RecordBatchResponse(response)
 	}
 	if c.client != nil {
 		c.addIDHints(response)

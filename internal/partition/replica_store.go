@@ -146,12 +146,17 @@ func (s *ReplicaStore) HandleRequest(request *api.Request, client env.Sender) {
 	if isCountedInWindow(class) {
 		w.permits.RecordEnqueue()
 	}
-	w.loop.Schedule(class, func() {
+	run := func() {
 		received.arrivalTime = w.loop.Now() - w.loop.GetQueueDelay()
 		if !w.prefetchRequest(received, class) {
 			w.dequeueCall(received, class)
 		}
-	})
+	}
+	if request.GetStatus().GetSettle() {
+		w.permits.QueueStatus(received, run)
+	} else {
+		w.loop.Schedule(class, run)
+	}
 }
 
 // HandlePeerMessage queues a message to a replica. Beyond maxPeerMessageCount, one from another

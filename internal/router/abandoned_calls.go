@@ -10,6 +10,8 @@ import (
 const (
 	// routeCheckTimeout bounds a background task that continues for callers who have given up.
 	routeCheckTimeout = 10 * time.Second
+	// maxRouteCheckCount bounds those tasks. The watches that one starts also update the other partitions of its nodes.
+	maxRouteCheckCount = 16
 	// routeFetchDelay is how long that task waits for the cached replicas before it asks all nodes.
 	routeFetchDelay = 5 * silenceInterval
 )
@@ -42,8 +44,16 @@ func (r *Router) recordAbandonedCall(call *Call) {
 	if isFirst || int64(r.platform.GetMonotonicTime()) < state.checkTime.Load() || r.isClosed.Load() || state.isChecking.Swap(true) {
 		return
 	}
+	endCheck := func() {
+		r.routeCheckCount.Add(-1)
+		state.isChecking.Store(false)
+	}
+	if r.routeCheckCount.Add(1) > maxRouteCheckCount {
+		endCheck()
+		return
+	}
 	r.platform.Go(func() {
-		defer state.isChecking.Store(false)
+		defer endCheck()
 		r.checkRoute(partitionID)
 	})
 }

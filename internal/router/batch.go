@@ -19,6 +19,8 @@ const (
 	// is repeated to a silent leader, in case the request or its response was lost.
 	minResendInterval = time.Second
 	maxResendInterval = 8 * time.Second
+	// longQueueDelay replaces minResendInterval and probeDelay for a loop that many clients wait for.
+	longQueueDelay = 4 * time.Second
 	// refreshInterval bounds how often a partition's descriptor is fetched.
 	refreshInterval = 20 * time.Millisecond
 	// maxImmediateRedirects bounds the hints of one term that a call follows
@@ -344,7 +346,11 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 	if isAtLeader {
 		call.route = route
 	}
-	resendTime := call.sendTime + call.resendInterval
+	resendTime, checkTime := call.sendTime+call.resendInterval, call.startTime+probeDelay
+	if isAtLeader && call.partition.loopCache.HasLongQueue() {
+		// The probes and resends of so many clients would lengthen the queue that has caused them.
+		resendTime, checkTime = max(resendTime, call.sendTime+longQueueDelay), call.startTime+longQueueDelay
+	}
 	switch {
 	case call.hasNewLeader(route):
 		b.sendToNextNode(call, now)
@@ -371,7 +377,6 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 	default:
 		b.watchLeader(call)
 		b.router.watchReplicas(route, call.nodeID)
-		checkTime := call.startTime + probeDelay
 		if now >= checkTime {
 			b.probeFollower(call, route, now)
 			checkTime = now + minResendInterval
@@ -420,8 +425,8 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 	if call.isTimeoutResend && delivery.Tag == call.lastTag {
 		b.router.resends.recordAnswer(call.nodeID, call.sendTime, b.router.platform.GetMonotonicTime())
 	}
-	if delivery.Response != nil && call.Request.HasPermit() {
-		b.router.permits.ObserveCompletion(call.partition, call.Request.PartitionId, record.nodeID, delivery.Response)
+	if delivery.Response != nil && call.Request.HasPermit() && !b.isBatchWork {
+		b.router.permits.ObserveCompletion(call.partition, call.Request.PartitionId, record.nodeID, call.Request.Permit, delivery.Response, b.router.platform.GetMonotonicTime()-call.sendTime)
 	}
 	if err := getDeliveryError(delivery); err == nil {
 		if delivery.Tag == call.lastTag || call.route.LeaderId == 0 {

@@ -28,5 +28,5 @@
 //
 // # Overload
 //
-// A transaction's first requests, and a read outside a snapshot, wait in package permits.
+// A transaction's first requests, a read outside a snapshot and all reads of batch work wait in package permits.
 package router

@@ -8,7 +8,7 @@ import (
 
 // CallByKey executes the request that newRequest builds on the partition of key. After
 // a split, or the loss of one, it calls newRequest again, with the new span. A read outside
-// a snapshot first waits for a permit.
+// a snapshot, or of batch work, first waits for a permit.
 func (r *Router) CallByKey(ctx context.Context, key []byte, newRequest func(span *api.Descriptor) *api.Request) (*api.Response, error) {
 	for {
 		span, err := r.Lookup(ctx, key, 0)
@@ -17,7 +17,7 @@ func (r *Router) CallByKey(ctx context.Context, key []byte, newRequest func(span
 		}
 		request := newRequest(span)
 		request.PartitionId, request.RangeGeneration = span.Id, span.RangeGeneration
-		if read := request.GetRead(); read.GetSnapshotId() != 0 {
+		if read := request.GetRead(); read.GetSnapshotId() != 0 && api.GetPriority(ctx) != api.PriorityBatch {
 			request.Permit = api.Permit_PERMIT_EXEMPT
 		} else if read != nil {
 			permits := r.NewPermits(0)

@@ -24,8 +24,24 @@ type leaderWatches struct {
 type leaderWatch struct {
 	endTime   time.Duration
 	isRunning bool
-	// version belongs to the running task.
+	// version is that of the node's last report. It belongs to the task while one runs.
 	version uint64
+}
+
+func (w *leaderWatches) getWatchLocked(nodeID uint64) *leaderWatch {
+	if w.byNodeID[nodeID] == nil {
+		w.byNodeID[nodeID] = &leaderWatch{}
+	}
+	return w.byNodeID[nodeID]
+}
+
+// recordVersion takes that of a list of all the node's leaders, which a later watch then need not fetch.
+func (w *leaderWatches) recordVersion(nodeID, version uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if watch := w.getWatchLocked(nodeID); !watch.isRunning {
+		watch.version = version
+	}
 }
 
 // watchReplicas subscribes to the replicas of route other than silentID.
@@ -36,11 +52,7 @@ func (r *Router) watchReplicas(route *api.Route, silentID uint64) {
 		if nodeID == silentID {
 			continue
 		}
-		watch := r.watches.byNodeID[nodeID]
-		if watch == nil {
-			watch = &leaderWatch{}
-			r.watches.byNodeID[nodeID] = watch
-		}
+		watch := r.watches.getWatchLocked(nodeID)
 		if watch.endTime = r.platform.GetMonotonicTime() + watchDuration; !watch.isRunning {
 			watch.isRunning = true
 			r.platform.Go(func() { r.runWatch(nodeID, watch) })

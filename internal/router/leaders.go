@@ -93,6 +93,7 @@ func (r *Router) fetchLeaders(ctx context.Context, nodes ...*api.NodeInfo) error
 			continue
 		}
 		r.cache.observeResponse(delivery.Response)
+		r.watches.recordVersion(delivery.Tag, delivery.Response.GetRoutes().GetLeaderVersion())
 		answerCount++
 	}
 	if lastFailure != nil {

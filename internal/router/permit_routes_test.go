@@ -19,7 +19,7 @@ func TestPermitOfPreviousLeaderDoesNotAdmitCall(t *testing.T) {
 		for nodeID := range uint64(3) {
 			// The first report tells the loop count, and the second that the loop is full.
 			for range 2 {
-				r.permits.ObserveCompletion(r.cache.findPartition(1), 1, nodeID+1, &api.Response{LoopCount: 1})
+				r.permits.ObserveCompletion(r.cache.findPartition(1), 1, nodeID+1, api.Permit_PERMIT_ASSUMED, &api.Response{LoopCount: 1}, 0)
 			}
 		}
 		grant := &api.Response{LoopCount: 1, GrantedPermitCount: 1}

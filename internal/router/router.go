@@ -93,6 +93,8 @@ type Router struct {
 	stopBackground context.CancelFunc
 	// outageCount is the number of unavailable partitions.
 	outageCount atomic.Int32
+	// routeCheckCount is the number of running route checks.
+	routeCheckCount atomic.Int32
 	// routeFetchLease spaces the route checks that ask all nodes.
 	routeFetchLease lease
 	// fetchedGapEnds holds the end key of each gap for which continueFetch has a task.

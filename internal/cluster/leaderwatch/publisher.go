@@ -70,6 +70,13 @@ func (p *Publisher) RecordLeader(hint *api.LeaderHint) {
 	p.schedulePush()
 }
 
+// GetVersion returns the version of the latest change.
+func (p *Publisher) GetVersion() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.version
+}
+
 // HandleWatch calls respond, on any goroutine, with the changes after version.
 func (p *Publisher) HandleWatch(version uint64, respond func(*api.Routes)) {
 	p.mutex.Lock()

@@ -20,10 +20,10 @@ type Call interface {
 	Respond(*api.Response)
 }
 
-// acquireSource is one connection's part of the fresh or of the stale queue.
+// acquireSource is one connection's part of one queue. That of batch work also has isStale.
 type acquireSource struct {
-	connection env.Sender
-	isStale    bool
+	connection       env.Sender
+	isStale, isBatch bool
 }
 
 // sourceState describes the queued requests of one acquireSource. callCount is the count of the latest.
@@ -48,7 +48,8 @@ func (w *Window) HandleAcquire(call Call, client env.Sender) {
 		call.Respond(&api.Response{})
 		return
 	}
-	c := acquireRequest{Call: call, source: acquireSource{getConnection(client), acquire.GetStale()}, callCount: int(acquire.Count), arrivalTime: w.loop.Now()}
+	isBatch := call.GetRequest().IsBatch
+	c := acquireRequest{Call: call, source: acquireSource{getConnection(client), acquire.GetStale() || isBatch, isBatch}, callCount: int(acquire.Count), arrivalTime: w.loop.Now()}
 	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
 	if !w.throttleAcquire(c) {
 		w.queueAcquire(c)
@@ -59,6 +60,10 @@ func (w *Window) HandleAcquire(call Call, client env.Sender) {
 func (w *Window) queueAcquire(c acquireRequest) {
 	if w.sources[c.source].pendingCount >= maxPendingAcquireCount {
 		c.Respond(&api.Response{})
+		return
+	}
+	if c.source.isBatch {
+		w.insertRequest(&w.batchRequests, c)
 		return
 	}
 	if c.source.isStale {
@@ -87,9 +92,6 @@ func (w *Window) insertRequest(requests *[]acquireRequest, c acquireRequest) {
 
 // serveRequests divides freeCount permits among the oldest of requests. One that has waited for
 // timeout is answered without any.
-//
-// The count of a request in a long queue is out of date, so its client gets minGrantCount
-// permits, also for its next calls. The window counts those only when they are used.
 func (w *Window) serveRequests(requests *[]acquireRequest, freeCount int, timeout time.Duration) {
 	share, answeredCount := max(freeCount/max(len(*requests), 1), minGrantCount), 0
 	for _, c := range *requests {
@@ -105,10 +107,11 @@ func (w *Window) serveRequests(requests *[]acquireRequest, freeCount int, timeou
 			c.Respond(&api.Response{})
 		default:
 			count := min(share, c.callCount)
-			freeCount -= count
-			if w.grantCount += float64(count); w.hasLongQueue() {
-				count = max(count, minGrantCount)
+			if c.source.isBatch {
+				count = min(count, freeCount)
 			}
+			freeCount -= count
+			w.grantCount += float64(count)
 			w.usage.recordGrant(c.source.connection, w.hasLongQueue() && !w.clients.hasConnection(c.source.connection), w.loop.Now())
 			c.Respond(&api.Response{GrantedPermitCount: uint32(count)})
 		}

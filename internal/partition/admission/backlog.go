@@ -44,9 +44,11 @@ type permitBacklog struct {
 }
 
 func (b *permitBacklog) addCalls(source acquireSource, count int) {
-	if source.isStale {
+	switch {
+	case source.isBatch:
+	case source.isStale:
 		b.staleCount += count
-	} else {
+	default:
 		b.freshCount += count
 	}
 }
@@ -58,11 +60,11 @@ func (b *permitBacklog) recordPause(now time.Duration, isStall bool) {
 	}
 }
 
-func (b *permitBacklog) recordTurn(now time.Duration, isStalled bool) {
+func (b *permitBacklog) recordTurn(now time.Duration, isStalled, hasStaleCalls bool) {
 	if now-b.staleTime > maxStaleInterval {
 		b.startTime, b.shortTime, b.isLong = now, now, false
 	}
-	if b.staleCount > 0 {
+	if hasStaleCalls {
 		b.staleTime = now
 	}
 	if isStalled || !b.exceedsWork(b.staleCount, maxShortBacklog) {

@@ -28,8 +28,8 @@ type overloadDetector struct {
 
 // recordTurn takes the state of a loop at the end of a turn. It is saturated if more fresh calls
 // wait than its window holds.
-func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, isStalled bool, backlog *permitBacklog) {
-	elapsed, hasStaleCalls := now-d.updateTime, backlog.staleCount > 0
+func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, isStalled, hasStaleCalls bool, backlog *permitBacklog) {
+	elapsed := now - d.updateTime
 	saturated := min(max(d.saturationEndTime-d.updateTime, 0), elapsed)
 	switch d.starvedDuration -= recoveryFactor * (elapsed - saturated); {
 	case d.isLasting:

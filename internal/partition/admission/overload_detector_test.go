@@ -23,8 +23,8 @@ func TestBacklogOfStallIsLastingOverloadOnlyIfItKeepsGrowing(t *testing.T) {
 		backlog.recordPause(pauseTime, testCase.isStall)
 		d, startTime := &overloadDetector{}, pauseTime+testCase.idleDuration
 		for now := startTime; !d.isLasting && now-startTime <= maxDuration; now += targetLoopDelay {
-			backlog.recordTurn(now, false)
-			d.recordTurn(now, true, false, backlog)
+			backlog.recordTurn(now, false, true)
+			d.recordTurn(now, true, false, true, backlog)
 		}
 		if actual := (d.updateTime - startTime).Round(maxGrantInterval); actual != testCase.expected {
 			t.Errorf("%s: stale calls could wait for %v, expected %v", testCase.name, actual, testCase.expected)

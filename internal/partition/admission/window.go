@@ -23,12 +23,22 @@ const (
 	maxBaseLatency    = 100 * time.Millisecond
 	// minGrantCount spreads the cost of an AcquirePermits, a tenth of a payment's, over several.
 	minGrantCount = 4
+	// rotationInterval is the number of used permits of which one goes to the next waiting client. The
+	// others return to their users, so only one payment in that many needs an AcquirePermits.
+	rotationInterval = 16
+	// sharedDuration is how long batch work and status queries are paced after a normal call.
+	sharedDuration = time.Second
 	// maxGrantInterval is how long a full window grants nothing. A loop that has no room for
 	// that long is stalled, or executes what has accumulated in a stall.
 	maxGrantInterval = smoothingFactor * targetLoopDelay
 	// burstFactor is the number of requests beyond the window, in units of
 	// Settings.MinPermitCount, that clients may send before they learn that it is full.
 	burstFactor = 16
+	// maxQueueDelay also bounds that while many clients wait. A longer queue would commit too late, and
+	// each of its clients would send renewals, probes and resends.
+	maxQueueDelay = 500 * time.Millisecond
+	// assumedFactor is the part of that which the loop divides among its clients. Each gets at least one permit.
+	assumedFactor = 2
 )
 
 // Window bounds the work in progress on one event loop.
@@ -58,8 +68,12 @@ type Window struct {
 	minLatencies  [2]time.Duration
 	periodEndTime time.Duration
 
-	// requests and staleRequests hold the unanswered AcquirePermits, by round and then by age.
-	requests, staleRequests []acquireRequest
+	// These hold the unanswered AcquirePermits, by round and then by age.
+	requests, staleRequests, batchRequests []acquireRequest
+	batch                                  batchPacer
+	statuses                               statusQueue
+	// sharedEndTime is sharedDuration after the last request with a normal permit.
+	sharedEndTime time.Duration
 	// sources holds those that have a queued request.
 	sources map[acquireSource]sourceState
 	// grantTime is when requests was last served or empty.
@@ -73,6 +87,7 @@ type Window struct {
 	shortQueueTime time.Duration
 	// waitingCount is the number of fresh calls that requests stands for.
 	waitingCount int
+	renewalCount int
 	clients      clientCounter
 	usage        grantUsage
 
@@ -101,11 +116,22 @@ func (w *Window) getFreeCount() int {
 	return w.getSize() - int(w.queuedCount.Load()) - w.proposalCount - w.parkedCount - int(w.grantCount)
 }
 
+// getSpareCount returns the free part of the lowest quarter of the window, which delays no other call.
+func (w *Window) getSpareCount() int { return w.getFreeCount() - w.getSize()*3/4 }
+
+func (w *Window) isShared() bool { return w.loop.Now() < w.sharedEndTime }
+
+// getShareInterval returns the time in which the loop serves permitCount permits, up to maxGrantInterval.
+func (w *Window) getShareInterval(permitCount float64) time.Duration {
+	return time.Duration(min(permitCount/w.backlog.permitRate, maxGrantInterval.Seconds()) * float64(time.Second))
+}
+
 // IsOverloaded reports whether the loop refuses request, if that is new work. A client that cannot
 // ask for permits gets no advantage over those that wait for one.
 func (w *Window) IsOverloaded(request *api.Request) bool {
 	freeCount := w.getFreeCount()
 	isFull := freeCount <= -burstFactor*w.minSize || freeCount <= 0 && len(w.requests) > 0 && request.Permit == api.Permit_PERMIT_UNSPECIFIED
+	isFull = isFull || freeCount <= 0 && w.hasLongQueue() && w.loop.GetQueueDelay() > maxQueueDelay
 	// The controller needs the metadata partition to end an overload, or to replace a dead node.
 	return isFull && request.IsUngranted() && request.PartitionId != api.MetadataPartitionID
 }
@@ -113,7 +139,10 @@ func (w *Window) IsOverloaded(request *api.Request) bool {
 // AdmitRequest reports whether a leader may execute request. client is nil for the request of
 // another partition, which is never refused.
 func (w *Window) AdmitRequest(request *api.Request, client env.Sender) bool {
-	if request.HasPermit() {
+	if request.IsBatch {
+		w.batch.recordRequest(request, w.loop.Now())
+	} else if request.HasPermit() {
+		w.sharedEndTime = w.loop.Now() + sharedDuration
 		w.clients.recordCall(getConnection(client), w.loop.Now())
 	}
 	return client == nil || !w.IsOverloaded(request)
@@ -193,17 +222,34 @@ func (w *Window) RecordTakeover(isUnplanned bool) { w.backlog.recordPause(w.loop
 
 func (w *Window) hasLongQueue() bool { return len(w.requests) > w.minSize }
 
-// DescribeWindow tells a client how many permits it may assume. All clients may use theirs at once.
-func (w *Window) DescribeWindow(response *api.Response) {
+// DescribeWindow tells the client of request how many permits it may assume. All clients may use theirs at once.
+func (w *Window) DescribeWindow(request *api.Request, response *api.Response) {
 	response.LoopCount, response.HasLongPermitQueue = uint32(w.loopCount), w.hasLongQueue()
 	response.HasLastingOverload = w.overload.isLasting
 	if freeCount := w.getFreeCount(); len(w.requests) == 0 && freeCount > 0 {
-		response.FreePermitCount = uint32(min(freeCount, max((freeCount+burstFactor*w.minSize)/w.clients.getCount(), 1)))
+		response.FreePermitCount = uint32(min(freeCount, max((freeCount+assumedFactor*w.minSize)/w.clients.getCount(), 1)))
+	} else if request.HasPermit() && w.renewPermit(request.Permit) {
+		response.FreePermitCount = 1
 	}
 }
 
-// GrantPermits runs at the end of each turn. Stale calls without precedence get only the
-// lowest quarter of the window, so that they delay no others.
+// renewPermit reports whether a client gets back the permit that it has used, although the window is full.
+func (w *Window) renewPermit(permit api.Permit) (isRenewed bool) {
+	if w.getFreeCount()+int(w.grantCount) <= -w.getSize() || len(w.staleRequests) > 0 && w.hasStalePrecedence() {
+		return false
+	}
+	if permit == api.Permit_PERMIT_BORROWED {
+		return true
+	}
+	w.renewalCount++
+	return len(w.requests) == 0 || w.renewalCount%rotationInterval != 0
+}
+
+func (w *Window) hasStalePrecedence() bool {
+	return w.backlog.hasPrecedence() && !w.overload.isLasting && !w.hasLongQueue()
+}
+
+// GrantPermits runs at the end of each turn.
 func (w *Window) GrantPermits() {
 	now := w.loop.Now()
 	w.recordSaturation(now - w.decayTime)
@@ -220,12 +266,14 @@ func (w *Window) GrantPermits() {
 	if !w.hasLongQueue() {
 		w.shortQueueTime = now
 	}
-	w.backlog.recordTurn(now, isStalled)
-	w.overload.recordTurn(now, w.waitingCount > w.getSize(), isStalled, &w.backlog)
-	if len(w.requests)+len(w.staleRequests) == 0 {
+	// The clients of a long queue do not report their stale calls.
+	hasStaleCalls := w.backlog.staleCount > 0 || w.hasLongQueue() && now-w.requests[0].arrivalTime >= maxStaleInterval/2
+	w.backlog.recordTurn(now, isStalled, hasStaleCalls)
+	w.overload.recordTurn(now, w.waitingCount > w.getSize(), isStalled, hasStaleCalls, &w.backlog)
+	if len(w.requests)+len(w.staleRequests)+len(w.batchRequests)+int(w.statuses.length.Load()) == 0 {
 		return
 	}
-	if w.backlog.hasPrecedence() && !w.overload.isLasting && !w.hasLongQueue() && w.getFreeCount() > 0 && w.backlog.takeStaleTurn() {
+	if w.hasStalePrecedence() && w.getFreeCount() > 0 && w.backlog.takeStaleTurn() {
 		w.serveRequests(&w.staleRequests, w.getFreeCount(), api.MaxPermitRequestDelay)
 	}
 	freeCount, previousCount := w.getFreeCount(), len(w.requests)
@@ -240,7 +288,11 @@ func (w *Window) GrantPermits() {
 	if w.overload.isLasting {
 		staleTimeout = maxGrantInterval
 	}
-	w.serveRequests(&w.staleRequests, w.getFreeCount()-w.getSize()*3/4, staleTimeout)
+	w.serveRequests(&w.staleRequests, w.getSpareCount(), staleTimeout)
+	if len(w.batchRequests) > 0 {
+		w.serveRequests(&w.batchRequests, w.takeBatchPermits(now), api.MaxPermitRequestDelay)
+	}
+	w.releaseStatuses(now)
 	if !w.hasTimer {
 		// Grants decay without any event.
 		w.hasTimer = true

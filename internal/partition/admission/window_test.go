@@ -88,13 +88,13 @@ func TestClientsShareAssumedPermits(t *testing.T) {
 		env.Sender
 		index int
 	}
-	for clientCount, expected := range map[int]uint32{1: testPermitCount, 17: testPermitCount, 100: 10, 3000: 1} {
+	for clientCount, expected := range map[int]uint32{1: testPermitCount, 3: testPermitCount, 19: 10, 3000: 1} {
 		w := &Window{minSize: testPermitCount}
 		for index := range 2 * clientCount {
 			w.clients.recordCall(connection{index: index % clientCount}, time.Second)
 		}
 		var response api.Response
-		if w.DescribeWindow(&response); response.FreePermitCount != expected {
+		if w.DescribeWindow(&api.Request{}, &response); response.FreePermitCount != expected {
 			t.Errorf("each of %d clients may assume %d permits, expected %d", clientCount, response.FreePermitCount, expected)
 		}
 	}

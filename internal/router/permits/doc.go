@@ -6,15 +6,21 @@
 // nothing until they have all. Later statements, commits and resent requests need none.
 //
 // While a loop has room, the client assumes as many permits as the last response reported, or 64
-// before any response. Otherwise it queues new calls, and one task per queue sends AcquirePermits.
+// before any response. Otherwise it queues new calls, and one task per loop sends AcquirePermits.
+// Each response that renews its request's permit starts the next waiting call, unless it took over
+// 300 ms. So neither the number of clients nor their distance limits the rate.
+//
+// A transaction waits in at most one long queue of clients. For its other loops it borrows a permit,
+// unless they have just reported that they have no room for that.
 //
 // # The queue
 //
 // The queue is first in, first out. A call that has waited for 500 ms becomes stale, and then gets
 // only a loop's spare capacity. Once a fresh call has been left unserved, the newest fresh call goes
 // first. A burst thus completes behind the current load. While a loop reports a lasting overload,
-// the client refuses the stale calls, and new ones beyond a short queue. Waiting calls follow a
-// change of leader, also for a partition whose permit they hold.
+// the client refuses the calls that have waited for 250 ms, and new ones beyond a short queue, which
+// has one call if many clients wait. Waiting calls follow a change of leader, also for a partition
+// whose permit they hold.
 //
 // # Excess
 //
@@ -23,10 +29,7 @@
 // refuses calls by that duration. A stall adds at most 100 ms to it. The measurement follows a
 // change of leader, and ends once a loop grants a whole request for 64 or more permits.
 //
-// # Distant clients
+// # Batch work
 //
-// Grants are a few windows per round trip, which can be less than a distant client needs. Each
-// response that reports room therefore lets one waiting call assume a permit, if the shortest round
-// trip of an AcquirePermits is 10 ms or more, and the latest was at most a quarter longer. The
-// shortest is that of the last 1 to 2 s with such requests.
+// Batch work has a queue of its own, always asks for its permits, and is refused only for its deadline.
 package permits

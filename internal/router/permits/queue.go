@@ -25,9 +25,10 @@ const (
 	maxWaiterCount = 1 << 16
 	// shortQueueLength is the number of fresh calls that keep a loop busy.
 	shortQueueLength = 512
-	// maxSpareCount bounds the grants that are kept for later calls, to what a node grants
-	// for that purpose. Its window has long stopped counting them when they are used.
-	maxSpareCount = 4
+	// maxRenewalRoundTrip bounds the queues that a node cannot see, in a saturated link or client.
+	maxRenewalRoundTrip = 300 * time.Millisecond
+	// maxOverloadWait replaces maxFreshWait in a lasting overload. The calls that wait at its end delay the recovery.
+	maxOverloadWait = maxFreshWait / 2
 )
 
 var (
@@ -64,29 +65,42 @@ type remoteLoop struct {
 	overloadEndTime atomic.Int64
 	// excessEndTime is maxFreshWait after a fresh call was last left unserved.
 	excessEndTime atomic.Int64
-	// spareCount is the number of grants for which no call was waiting.
-	spareCount atomic.Int64
+	// borrowTime is maxFreshWait after the loop last reported no room for a borrowed permit.
+	borrowTime atomic.Int64
 	// joiningCount is the number of calls that have passed checkQueueLength and are not queued yet.
 	joiningCount atomic.Int64
 	// refusedCount is reported with the next AcquirePermits.
 	refusedCount atomic.Uint32
 	excess       excessDetector
 
-	mutex        sync.Mutex
-	fresh, stale permitQueue
+	mutex               sync.Mutex
+	fresh, stale, batch permitQueue
+	// isRequesting is set while a task runs requestPermits. requesterMailbox, unless it is nil, wakes it.
+	isRequesting     bool
+	requesterMailbox platform.Mailbox
+}
+
+// The indexes of a loop's queues.
+const (
+	freshIndex = iota
+	staleIndex
+	batchIndex
+	queueCount
+)
+
+func (l *remoteLoop) listQueues() [queueCount]*permitQueue {
+	return [...]*permitQueue{freshIndex: &l.fresh, staleIndex: &l.stale, batchIndex: &l.batch}
 }
 
 // permitQueue is guarded by the mutex of its loop.
 type permitQueue struct {
-	loop *remoteLoop
+	loop  *remoteLoop
+	index int
 	// holders are the waiters that have a permit of another loop. They precede the others, and
 	// are ordered by staleTime, since that loop may have served the newest first.
 	holders, waiters waiterList
 	// count is the number of both. It may be read without the mutex.
-	count        atomic.Int64
-	isRequesting bool
-	// transit needs no mutex.
-	transit transitDetector
+	count atomic.Int64
 }
 
 // waiterList is in the order of arrival. A waiter that has left stays until it is at an end.
@@ -98,7 +112,7 @@ type permitWaiter struct {
 	// startTime is that of Set.
 	startTime                     time.Duration
 	joinTime, staleTime, deadline time.Duration
-	hasOtherPermit                bool
+	hasOtherPermit, isBatch       bool
 
 	// queue is nil once the waiter has left it.
 	queue *permitQueue
@@ -111,8 +125,12 @@ type permitWaiter struct {
 
 func newRemoteLoop(table *Table, node *remoteNode, loopCount uint32) *remoteLoop {
 	l := &remoteLoop{table: table, node: node, loopCount: loopCount}
-	l.fresh.loop, l.stale.loop = l, l
-	l.freeCount.Store(assumedPermitCount)
+	for index, queue := range l.listQueues() {
+		queue.loop, queue.index = l, index
+	}
+	initialCount := node.initialFreeCount.Load()
+	l.freeCount.Store(initialCount)
+	l.isFull.Store(initialCount <= 1)
 	return l
 }
 
@@ -122,9 +140,14 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	if response.LoopCount == 0 {
 		freeCount = math.MaxInt64
 	} else if response.LoopCount != l.loopCount {
+		initialCount := min(max(freeCount, 1), assumedPermitCount)
+		if response.GrantedPermitCount > 0 && !response.HasLongPermitQueue {
+			// A grant reports no free permit, even on an idle loop.
+			initialCount = assumedPermitCount
+		}
+		l.node.initialFreeCount.Store(initialCount)
 		l.node.loopCount.Store(response.LoopCount)
-		// Each of the node's loops starts with assumedPermitCount, which a full node must not get.
-		if freeCount > 1 || response.GrantedPermitCount > 0 && !response.HasLongPermitQueue {
+		if initialCount > 1 {
 			defer l.wakeWaiters()
 		}
 	}
@@ -136,24 +159,25 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	var overloadEndTime time.Duration
 	if response.HasLastingOverload {
 		overloadEndTime = now + api.MaxPermitRequestDelay
-	} else if freeCount > 0 {
-		// At the start of the next overload, the node could not refuse them.
-		l.spareCount.Store(0)
 	}
 	l.overloadEndTime.Store(int64(overloadEndTime))
 }
 
-// observeCompletion records the response to a request that used a permit. If the loop has room, and
-// only the distance delays its grants, the next waiter assumes a permit. Grants alone are a few
-// windows per round trip, which can be below the arrival rate, and the queue would then never empty.
-//
-// One waiter per response only replaces the completed request, so a long queue causes no burst.
-// See journal/bugs/distant-client-refusals-outlast-overload.md.
-func (l *remoteLoop) observeCompletion(response *api.Response) {
+// observeCompletion records the response to a request that used a permit. If that renews the permit,
+// the next waiter takes it, so the rate does not depend on the round trip of an AcquirePermits. If the
+// loop has further room, a second waiter follows, which doubles the rate in each round trip.
+func (l *remoteLoop) observeCompletion(permit api.Permit, response *api.Response, roundTrip time.Duration) {
+	if permit == api.Permit_PERMIT_BORROWED && response.HasLongPermitQueue {
+		if response.FreePermitCount == 0 {
+			l.borrowTime.Store(int64(l.table.platform.GetMonotonicTime() + maxFreshWait))
+		}
+		return
+	}
 	l.observeWindow(response)
-	if response.FreePermitCount > 1 && l.fresh.count.Load() > 0 && l.fresh.transit.isLimiting.Load() {
-		l.excess.recordGrants(1, l.table.platform.GetMonotonicTime())
-		l.fresh.distributePermits(1, api.Permit_PERMIT_ASSUMED)
+	if count := min(response.FreePermitCount, 2); count > 0 && l.fresh.count.Load() > 0 && roundTrip <= maxRenewalRoundTrip {
+		l.freeCount.Add(-int64(count))
+		l.excess.recordGrants(count, l.table.platform.GetMonotonicTime())
+		l.fresh.distributePermits(int64(count), api.Permit_PERMIT_ASSUMED)
 	}
 }
 
@@ -161,7 +185,7 @@ func (l *remoteLoop) observeCompletion(response *api.Response) {
 func (l *remoteLoop) wakeWaiters() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, w := range slices.Concat(l.stale.holders, l.stale.waiters, l.fresh.holders, l.fresh.waiters) {
+	for _, w := range slices.Concat(l.stale.holders, l.stale.waiters, l.fresh.holders, l.fresh.waiters, l.batch.holders, l.batch.waiters) {
 		if w.queue != nil {
 			w.mailbox.Wake()
 		}
@@ -187,8 +211,11 @@ func (l *remoteLoop) hasLastingOverload(now time.Duration) bool {
 
 // checkQueueLength refuses a new call, which may wait for maxWait, if the queue must stay short.
 func (l *remoteLoop) checkQueueLength(now, maxWait time.Duration) (err error) {
-	switch {
-	case l.fresh.count.Load()+l.joiningCount.Load() < shortQueueLength:
+	switch count := l.fresh.count.Load() + l.joiningCount.Load(); {
+	case count > 0 && l.hasLongQueue.Load() && l.hasLastingOverload(now):
+		// One waiter uses the client's turn. The others would only cost it their wakeups.
+		err = errLastingOverload
+	case count < shortQueueLength:
 		return nil
 	case l.hasLastingOverload(now) && l.isNewestFirst(now):
 		err = errLastingOverload
@@ -216,11 +243,12 @@ func (l *remoteLoop) addWaiter(w *permitWaiter) {
 	l.table.waiterCount.Add(-1)
 	oldest := l.fresh.waiters.findNext(false)
 	switch {
+	case w.isBatch:
+		l.batch.pushWaiter(w)
 	case w.joinTime >= w.staleTime:
 		l.stale.pushWaiter(w)
-	case l.spareCount.Load() > 0:
-		l.spareCount.Add(-1)
-		w.endWait(api.Permit_PERMIT_GRANTED, nil)
+	case l.takeFreePermit() != api.Permit_PERMIT_UNSPECIFIED:
+		w.endWait(api.Permit_PERMIT_ASSUMED, nil)
 	case oldest != nil && !w.hasOtherPermit && !l.isNewestFirst(w.joinTime) && w.joinTime-oldest.joinTime > w.deadline-w.joinTime:
 		l.refuseWaiter(w, errLatePermit)
 	default:
@@ -241,7 +269,8 @@ func (l *remoteLoop) cancelWait(w *permitWaiter, err error) {
 	if w.queue == nil {
 		return
 	}
-	if errors.Is(err, errLatePermit) {
+	if errors.Is(err, errLatePermit) && !w.isBatch {
+		l.recordExcess(w.deadline)
 		l.countRefusal()
 	}
 	w.endWait(api.Permit_PERMIT_UNSPECIFIED, err)
@@ -249,21 +278,34 @@ func (l *remoteLoop) cancelWait(w *permitWaiter, err error) {
 
 // demoteStaleWaiters leaves the calls that have become stale to the spare capacity. A lasting
 // overload has none and refuses them, in steps that do not occupy the client's processors.
-func (l *remoteLoop) demoteStaleWaiters(now time.Duration) {
+// It returns the time of the next step.
+func (l *remoteLoop) demoteStaleWaiters(now time.Duration) (nextTime time.Duration) {
 	for _, list := range []*waiterList{&l.fresh.holders, &l.fresh.waiters, &l.stale.holders, &l.stale.waiters} {
 		l.refuseExcessWaiters(list, now)
 	}
+	isLasting, advance := l.hasLastingOverload(now), time.Duration(0)
+	if nextTime = math.MaxInt64; isLasting {
+		advance = maxFreshWait - maxOverloadWait
+	}
 	for _, list := range []*waiterList{&l.fresh.holders, &l.fresh.waiters} {
-		for w := list.findNext(false); w != nil && now >= w.staleTime; w = list.findNext(false) {
+		for w := list.findNext(false); w != nil; w = list.findNext(false) {
+			if now < w.staleTime-advance {
+				nextTime = min(nextTime, w.staleTime-advance)
+				break
+			}
 			(*list)[0], *list = nil, (*list)[1:]
 			l.recordExcess(now)
 			w.leaveQueue()
 			l.stale.pushWaiter(w)
 		}
 	}
-	for count := 0; count < assumedPermitCount && l.stale.count.Load() > 0 && l.hasLastingOverload(now); count++ {
+	for count := 0; isLasting && l.stale.count.Load() > 0; count++ {
+		if count == assumedPermitCount {
+			return now
+		}
 		l.refuseWaiter(l.stale.findNext(false), errLastingOverload)
 	}
+	return nextTime
 }
 
 // refuseExcessWaiters ends some of the calls that have waited too long in an excess.
@@ -331,11 +373,12 @@ func (q *permitQueue) pushWaiter(w *permitWaiter) {
 	} else {
 		q.waiters = append(q.waiters, w)
 	}
-	q.count.Add(1)
-	q.loop.table.waiterCount.Add(1)
-	if !q.isRequesting {
-		q.isRequesting = true
-		q.loop.table.platform.Go(q.requestPermits)
+	l, isFirst := q.loop, q.count.Add(1) == 1
+	if l.table.waiterCount.Add(1); !l.isRequesting {
+		l.isRequesting = true
+		l.table.platform.Go(l.requestPermits)
+	} else if isFirst && l.requesterMailbox != nil {
+		l.requesterMailbox.Wake()
 	}
 }
 
@@ -355,7 +398,8 @@ func (q *permitQueue) distributeInOrder(count int64, permit api.Permit, isComple
 	for isNewestFirst := q == &l.fresh && !isCompleteGrant && l.isNewestFirst(now); count > 0 && q.count.Load() > 0; count-- {
 		q.findNext(isNewestFirst).endWait(permit, nil)
 	}
-	if permit == api.Permit_PERMIT_GRANTED && q == &l.fresh {
-		l.spareCount.Store(min(l.spareCount.Load()+count, maxSpareCount))
+	if count > 0 && q == &l.fresh {
+		// The next call may assume one. The node's window soon stops counting an unused grant.
+		l.freeCount.Store(max(l.freeCount.Load(), 1))
 	}
 }

@@ -5,133 +5,202 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 const (
 	// silenceInterval is how long a loop with room may be silent before further calls proceed.
 	silenceInterval = 100 * time.Millisecond
-	// minQueryDelay is how long a full loop may be silent before other nodes are asked whether it
-	// has been replaced. No failover after a silence ends sooner.
-	minQueryDelay = 4 * silenceInterval
-	// windowQueryTag marks an AcquirePermits with the count 0, which a loop answers at once. The tag of
-	// any other is its count.
-	windowQueryTag = math.MaxUint64
-	// windowQueryDelay is the part of a silenceInterval after which that is sent.
+	// windowQueryDelay is the part of it after which the loop is asked whether it is full.
 	windowQueryDelay = silenceInterval / 4
+	// maxSilence is how long a full loop may be silent before the client watches for its successors.
+	// No failover after a silence ends sooner.
+	maxSilence = 4 * silenceInterval
+	// watchInterval spaces the extensions of that watch, each for the partition of the next waiter.
+	watchInterval = time.Second
+	// windowQueryTag marks an AcquirePermits with the count 0, which a loop answers at once. The tag of
+	// any other is its count times queueCount, plus the index of its queue.
+	windowQueryTag = 0
 )
 
-// planRequest returns the next AcquirePermits, or nil if pendingCount of them suffice. A long
-// queue has several pending, since each can fill the window only once per round trip.
-// If q is empty, it marks the task as ended.
-func (q *permitQueue) planRequest(pendingCount int) (request *api.Request, isRequesting bool) {
-	l := q.loop
-	l.mutex.Lock()
-	l.demoteStaleWaiters(l.table.platform.GetMonotonicTime())
-	count, next := int(q.count.Load()), q.findNext(false)
-	isRequesting = count+pendingCount > 0
-	q.isRequesting = isRequesting
-	l.mutex.Unlock()
-	if pendingCount*assumedPermitCount >= min(count, shortQueueLength) {
-		return nil, isRequesting
-	}
-	acquire := &api.AcquirePermits{Count: uint32(count), RefusedCount: l.refusedCount.Swap(0), Stale: q == &l.stale}
-	return &api.Request{PartitionId: next.partitionID, Body: &api.Request_AcquirePermits{AcquirePermits: acquire}}, true
+// requester asks one loop for the permits of all its queues, on one connection.
+type requester struct {
+	loop    *remoteLoop
+	mailbox platform.Mailbox
+	address string
+	// partitionID is that of the last request.
+	partitionID uint64
+	// pendingCounts holds the number of unanswered requests of each queue.
+	pendingCounts [queueCount]int
+	// answerTime is that of the last answer to any of them, and freshTime when the
+	// wait for the next answer to the fresh queue began.
+	answerTime, freshTime time.Duration
+	isWindowQueried       bool
+	// watchEndTime is when the watch for successors is next extended.
+	watchEndTime time.Duration
+	// demotionTime is when the oldest fresh call is refused or becomes stale.
+	demotionTime time.Duration
 }
 
-// requestPermits asks the node for permits until q is empty.
-func (q *permitQueue) requestPermits() {
-	t := q.loop.table
-	for failureCount := 1; !q.exchangeRequests(); failureCount++ {
-		_ = t.platform.Sleep(t.background, t.routes.GetBackoff(failureCount)) // The next exchange notices the end.
+// requestPermits asks the node for permits until the queues are empty.
+func (l *remoteLoop) requestPermits() {
+	t := l.table
+	for failureCount := 1; !l.runRequester(); failureCount++ {
+		// While the node is unreachable or silent, some calls proceed and find its successors.
+		l.releaseWaiters(assumedPermitCount)
+		_ = t.platform.Sleep(t.background, t.routes.GetBackoff(failureCount)) // The next requester notices the end.
 	}
 }
 
-// exchangeRequests returns once q is empty or a request has failed. While the node is unreachable
-// or silent, it lets some calls proceed, which find its successors.
-func (q *permitQueue) exchangeRequests() (isEmpty bool) {
-	l, t := q.loop, q.loop.table
-	address := t.routes.GetAddress(l.node.id)
-	mailbox := t.network.NewMailbox()
-	defer mailbox.Close()
-	var isWindowQueried bool
-	var partitionID uint64
-	answerTime := t.platform.GetMonotonicTime()
-	// sendTimes are those of the pending AcquirePermits, which a loop answers in order.
-	var sendTimes []time.Duration
-	for t.platform.GetMonotonicTime()-answerTime < 2*api.MaxPermitRequestDelay {
-		request, isRequesting := q.planRequest(len(sendTimes))
+// runRequester returns once the queues are empty or a request has failed.
+func (l *remoteLoop) runRequester() (isEmpty bool) {
+	t := l.table
+	now := t.platform.GetMonotonicTime()
+	r := &requester{loop: l, mailbox: t.network.NewMailbox(), address: t.routes.GetAddress(l.node.id), answerTime: now}
+	defer r.close()
+	for ; now-r.answerTime < 2*api.MaxPermitRequestDelay; now = t.platform.GetMonotonicTime() {
+		request, queue, isRequesting := r.planRequest(now)
 		switch {
 		case !isRequesting:
 			return true
 		case t.routes.CheckUsable(t.background) != nil:
-			q.distributePermits(math.MaxInt64, api.Permit_PERMIT_ASSUMED)
+			l.releaseWaiters(math.MaxInt64)
 			return false
-		case address == "":
-			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
+		case r.address == "":
 			return false
 		case request != nil:
-			mailbox.Send(address, uint64(request.GetAcquirePermits().Count), request)
-			sendTimes, partitionID = append(sendTimes, t.platform.GetMonotonicTime()), request.PartitionId
-			continue
-		}
-		checkInterval, needsWindowQuery := silenceInterval, q == &l.fresh && !l.isFull.Load() && !isWindowQueried
-		switch {
-		case q == &l.stale || l.hasLongQueue.Load():
-			checkInterval = maxFreshWait
-		case needsWindowQuery:
-			checkInterval = windowQueryDelay
-		case !l.isFull.Load():
-			checkInterval -= windowQueryDelay
-		}
-		delivery, ok := mailbox.Receive(t.background, checkInterval)
-		switch response, now := delivery.Response, t.platform.GetMonotonicTime(); {
-		case ok && delivery.Tag == windowQueryTag:
-			if response.GetLoopCount() != 0 {
-				l.observeWindow(response)
+			r.sendRequest(request, queue, now)
+		default:
+			if delivery, ok := r.mailbox.Receive(t.background, r.handleSilence(now)); ok && !r.handleDelivery(delivery) {
+				return false
 			}
-		case response.GetLoopCount() != 0:
-			q.transit.recordRoundTrip(now-sendTimes[0], now)
-			sendTimes = sendTimes[1:]
-			answerTime, isWindowQueried = now, false
-			l.observeWindow(response)
-			isCompleteGrant := uint64(response.GrantedPermitCount) >= delivery.Tag && !response.HasLongPermitQueue
-			if isCompleteGrant && response.GrantedPermitCount >= minPeriodGrantCount {
-				// A whole period's calls have waited only for the round trip.
-				l.excess.restartMeasurement(0, now)
-			} else {
-				l.excess.recordGrants(response.GrantedPermitCount, now)
-			}
-			q.distributeInOrder(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED, isCompleteGrant)
-		case response != nil:
-			l.observeWindow(response)
-			q.distributePermits(math.MaxInt64, api.Permit_PERMIT_ASSUMED)
-			return false
-		case ok:
-			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-			return false
-		case needsWindowQuery:
-			// The silence of a full loop would otherwise pass for a failure.
-			isWindowQueried = true
-			mailbox.Send(address, windowQueryTag, &api.Request{PartitionId: partitionID, Body: &api.Request_AcquirePermits{AcquirePermits: &api.AcquirePermits{}}})
-		case q == &l.fresh && !l.isFull.Load():
-			isWindowQueried = false
-			l.excess.recordGrants(assumedPermitCount, now)
-			q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
-		case q == &l.fresh && now-answerTime >= minQueryDelay:
-			q.watchNextLeader()
 		}
 	}
-	q.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 	return false
 }
 
-// watchNextLeader subscribes to the other replicas of the next waiter's partition. The waiters follow any change.
-func (q *permitQueue) watchNextLeader() {
-	l, t := q.loop, q.loop.table
-	l.mutex.Lock()
-	next := q.findNext(false)
-	l.mutex.Unlock()
-	if next != nil {
-		t.routes.WatchLeader(next.partitionID)
+func (r *requester) close() {
+	r.loop.mutex.Lock()
+	if r.loop.requesterMailbox == r.mailbox {
+		r.loop.requesterMailbox = nil
 	}
+	r.loop.mutex.Unlock()
+	r.mailbox.Close()
+}
+
+// planRequest returns the next AcquirePermits, or nil if the pending ones suffice. A long queue has
+// several pending, since each can fill the window only once per round trip. If nothing
+// waits and nothing is pending, it marks the task as ended.
+func (r *requester) planRequest(now time.Duration) (request *api.Request, queue *permitQueue, isRequesting bool) {
+	l := r.loop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	r.demotionTime = l.demoteStaleWaiters(now)
+	l.requesterMailbox = r.mailbox
+	for index, q := range l.listQueues() {
+		count := int(q.count.Load())
+		isRequesting = isRequesting || count+r.pendingCounts[index] > 0
+		if r.pendingCounts[index]*assumedPermitCount >= min(count, shortQueueLength) || q == &l.stale && r.lacksSpareCapacity(now) {
+			continue
+		}
+		acquire := &api.AcquirePermits{Count: uint32(count), RefusedCount: l.refusedCount.Swap(0), Stale: q != &l.fresh}
+		return &api.Request{PartitionId: q.findNext(false).partitionID, IsBatch: q == &l.batch, Body: &api.Request_AcquirePermits{AcquirePermits: acquire}}, q, true
+	}
+	l.isRequesting = isRequesting
+	return nil, nil, isRequesting
+}
+
+// lacksSpareCapacity reports whether the fresh calls are in a long queue of clients, so that a
+// request for the stale ones would only add to the load.
+func (r *requester) lacksSpareCapacity(now time.Duration) bool {
+	return r.pendingCounts[freshIndex] > 0 && (r.loop.hasLongQueue.Load() || now-r.freshTime >= maxSilence)
+}
+
+func (r *requester) sendRequest(request *api.Request, queue *permitQueue, now time.Duration) {
+	if r.pendingCounts[queue.index]++; queue.index == freshIndex && r.pendingCounts[freshIndex] == 1 {
+		r.freshTime = now
+	}
+	r.partitionID = request.PartitionId
+	r.mailbox.Send(r.address, uint64(request.GetAcquirePermits().Count)*queueCount+uint64(queue.index), request)
+}
+
+// handleSilence returns the time until its next call.
+func (r *requester) handleSilence(now time.Duration) (delay time.Duration) {
+	l := r.loop
+	if r.pendingCounts[freshIndex] == 0 || l.isFull.Load() {
+		watchTime := max(r.answerTime+maxSilence, time.Duration(l.answerTime.Load())+maxSilence, r.watchEndTime)
+		if now >= watchTime {
+			if watchTime = now + watchInterval; l.watchNextLeader() {
+				r.watchEndTime = watchTime
+			}
+		}
+		return min(watchTime, max(r.demotionTime, now+windowQueryDelay)) - now
+	}
+	switch silence := now - r.freshTime; {
+	case silence < windowQueryDelay:
+		return windowQueryDelay - silence
+	case !r.isWindowQueried:
+		// The silence of a full loop would otherwise pass for a failure.
+		r.isWindowQueried = true
+		r.mailbox.Send(r.address, windowQueryTag, &api.Request{PartitionId: r.partitionID, Body: &api.Request_AcquirePermits{AcquirePermits: &api.AcquirePermits{}}})
+		return silenceInterval - windowQueryDelay
+	case silence < silenceInterval:
+		return silenceInterval - silence
+	}
+	r.freshTime, r.isWindowQueried = now, false
+	l.excess.recordGrants(assumedPermitCount, now)
+	l.fresh.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
+	return windowQueryDelay
+}
+
+// handleDelivery reports whether the requester can continue.
+func (r *requester) handleDelivery(delivery platform.Delivery) (canContinue bool) {
+	l, response := r.loop, delivery.Response
+	switch {
+	case response == nil:
+		return false
+	case response.LoopCount == 0:
+		// The node has no permits, or has refused the request.
+		l.observeWindow(response)
+		l.releaseWaiters(math.MaxInt64)
+		return false
+	}
+	if l.observeWindow(response); delivery.Tag == windowQueryTag {
+		return true
+	}
+	now, queue := l.table.platform.GetMonotonicTime(), l.listQueues()[delivery.Tag%queueCount]
+	r.pendingCounts[queue.index]--
+	if r.answerTime = now; queue == &l.fresh {
+		r.freshTime, r.isWindowQueried = now, false
+	}
+	isCompleteGrant := uint64(response.GrantedPermitCount) >= delivery.Tag/queueCount && !response.HasLongPermitQueue
+	if isCompleteGrant && response.GrantedPermitCount >= minPeriodGrantCount {
+		// A whole period's calls have waited only for the round trip.
+		l.excess.restartMeasurement(0, now)
+	} else {
+		l.excess.recordGrants(response.GrantedPermitCount, now)
+	}
+	queue.distributeInOrder(int64(response.GrantedPermitCount), api.Permit_PERMIT_GRANTED, isCompleteGrant)
+	return true
+}
+
+// releaseWaiters lets up to count calls of each queue proceed without a grant.
+func (l *remoteLoop) releaseWaiters(count int64) {
+	for _, queue := range l.listQueues() {
+		queue.distributePermits(count, api.Permit_PERMIT_ASSUMED)
+	}
+}
+
+// watchNextLeader subscribes to the other replicas of each queue's next partition. The waiters follow any change.
+func (l *remoteLoop) watchNextLeader() (hasWaiter bool) {
+	for _, queue := range l.listQueues() {
+		l.mutex.Lock()
+		next := queue.findNext(false)
+		l.mutex.Unlock()
+		if next != nil {
+			hasWaiter = true
+			l.table.routes.WatchLeader(next.partitionID)
+		}
+	}
+	return hasWaiter
 }

@@ -38,6 +38,10 @@ type Set struct {
 	// passNumber counts the passes, and isCurrent is set if the latest has not waited.
 	passNumber int
 	isCurrent  bool
+	// hasLongQueuePermit is set if one of the permits is from a loop with a long queue.
+	hasLongQueuePermit bool
+	// isBatch is set for batch work, which assumes no permit and ends only at its deadline.
+	isBatch bool
 }
 
 type heldPermit struct {
@@ -65,6 +69,7 @@ func (s *Set) StartPass() (isNeeded bool) {
 // error, the permits of earlier calls are void.
 func (s *Set) Acquire(ctx context.Context, partitionID uint64) (api.Permit, error) {
 	p := s.table.routes.FindPartition(partitionID)
+	s.isBatch = api.GetPriority(ctx) == api.PriorityBatch
 	for hasMoved := false; p != nil && !p.IsUnavailable(); hasMoved = true {
 		loop := s.table.getLeaderLoop(p, partitionID)
 		if held := s.findPermit(loop); held != nil {
@@ -74,10 +79,13 @@ func (s *Set) Acquire(ctx context.Context, partitionID uint64) (api.Permit, erro
 			held.passNumber = s.passNumber
 			return held.permit, nil
 		}
-		permit, err := loop.takeFreePermit(), error(nil)
+		permit, err := api.Permit_PERMIT_UNSPECIFIED, error(nil)
+		if !s.isBatch {
+			permit = cmp.Or(loop.takeFreePermit(), s.borrowPermit(loop))
+		}
 		if permit == api.Permit_PERMIT_UNSPECIFIED {
 			startTime := s.table.platform.GetMonotonicTime()
-			if !hasMoved {
+			if !hasMoved && !s.isBatch {
 				loop.excess.recordArrival(startTime)
 			}
 			permit, err = s.waitForPermit(ctx, loop, p, partitionID)
@@ -94,6 +102,14 @@ func (s *Set) Acquire(ctx context.Context, partitionID uint64) (api.Permit, erro
 		}
 	}
 	return api.Permit_PERMIT_EXEMPT, nil
+}
+
+// borrowPermit lets a transaction wait in only one long queue. Its turns in two would rarely coincide.
+func (s *Set) borrowPermit(loop *remoteLoop) api.Permit {
+	if s.hasLongQueuePermit && loop.hasLongQueue.Load() && int64(s.table.platform.GetMonotonicTime()) >= loop.borrowTime.Load() {
+		return api.Permit_PERMIT_BORROWED
+	}
+	return api.Permit_PERMIT_UNSPECIFIED
 }
 
 // GetWaitDuration returns how long the calls of Acquire have waited.
@@ -115,15 +131,17 @@ func (s *Set) recordPermit(held heldPermit) {
 	} else {
 		s.others = append(s.others, held)
 	}
+	s.hasLongQueuePermit = s.hasLongQueuePermit || held.loop.hasLongQueue.Load() && !s.isBatch
 	if held.permit == api.Permit_PERMIT_GRANTED {
 		s.grantedCount++
 	}
 }
 
-// returnPermits passes the granted permits to other calls.
+// returnPermits passes the permits that the client has waited for to other calls.
 func (s *Set) returnPermits() {
 	for _, held := range append(s.others, s.first) {
-		if held.permit == api.Permit_PERMIT_GRANTED {
+		isRenewal := held.permit == api.Permit_PERMIT_ASSUMED && held.loop.hasLongQueue.Load()
+		if (held.permit == api.Permit_PERMIT_GRANTED || isRenewal) && !s.isBatch {
 			held.loop.fresh.distributePermits(1, held.permit)
 		}
 	}
@@ -144,7 +162,7 @@ func (s *Set) waitForPermit(ctx context.Context, loop *remoteLoop, p Partition, 
 	now := t.platform.GetMonotonicTime()
 	s.startTime, s.staleTime = cmp.Or(s.startTime, now), cmp.Or(s.staleTime, now+maxFreshWait)
 	deadline := s.getWaitDeadline(ctx)
-	if s.grantedCount == 0 {
+	if s.grantedCount == 0 && !s.isBatch {
 		if err := loop.checkQueueLength(now, deadline-s.startTime); err != nil {
 			return api.Permit_PERMIT_UNSPECIFIED, err
 		}
@@ -154,7 +172,7 @@ func (s *Set) waitForPermit(ctx context.Context, loop *remoteLoop, p Partition, 
 	t.waiterCount.Add(1)
 	w := &permitWaiter{
 		mailbox: t.network.NewMailbox(), partitionID: partitionID, startTime: s.startTime, joinTime: now,
-		staleTime: s.staleTime, deadline: deadline, hasOtherPermit: s.grantedCount > 0,
+		staleTime: s.staleTime, deadline: deadline, hasOtherPermit: s.grantedCount > 0, isBatch: s.isBatch,
 	}
 	defer w.mailbox.Close()
 	defer p.GetWatchers().Remove(p.GetWatchers().Add(w.mailbox))

@@ -72,14 +72,16 @@ func NewTable(background context.Context, host platform.Platform, network platfo
 func (t *Table) GetRefusalCount() uint64 { return t.refusalCount.Load() }
 
 // ObserveCompletion records the response of nodeID to a request that used a permit.
-func (t *Table) ObserveCompletion(p Partition, partitionID, nodeID uint64, response *api.Response) {
-	t.getLoop(p, partitionID, nodeID).observeCompletion(response)
+func (t *Table) ObserveCompletion(p Partition, partitionID, nodeID uint64, permit api.Permit, response *api.Response, roundTrip time.Duration) {
+	t.getLoop(p, partitionID, nodeID).observeCompletion(permit, response, roundTrip)
 }
 
 type remoteNode struct {
 	id uint64
 	// loopCount is 0 until the node has reported it.
 	loopCount atomic.Uint32
+	// initialFreeCount is what the client assumes of a loop before that has reported its window.
+	initialFreeCount atomic.Int64
 	// loops is indexed by loop count and loop index, since a restart can change the former.
 	loops map[[2]uint32]*remoteLoop
 }
@@ -99,6 +101,7 @@ func (t *Table) getLoop(p Partition, partitionID, nodeID uint64) *remoteLoop {
 	node := t.nodes[nodeID]
 	if node == nil {
 		node = &remoteNode{id: nodeID, loops: map[[2]uint32]*remoteLoop{}}
+		node.initialFreeCount.Store(assumedPermitCount)
 		t.nodes[nodeID] = node
 	}
 	loopCount := node.loopCount.Load()

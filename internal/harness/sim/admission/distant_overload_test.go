@@ -10,18 +10,13 @@ import (
 // overloadDistantClient requires that the client sustains rate, and then slows the nodes for a second.
 func (s *overloadScript) overloadDistantClient(rate float64, timeout time.Duration) {
 	const roundTripTime = 200 * time.Millisecond
-	setSlowdown := func(slowdown int) {
-		for _, m := range s.Machines {
-			m.CPUSlowdown = slowdown
-		}
-	}
 	s.Network.GetDelay = func(route sim.Link) time.Duration {
 		if clientID := s.clientHosts[0].ID; route.From == clientID || route.To == clientID {
 			return roundTripTime / 2
 		}
 		return 0
 	}
-	setSlowdown(1)
+	s.setSlowdown(1)
 	for _, divisor := range []float64{32, 16, 8, 4, 2} {
 		s.offerLoad(rate/divisor, 2*roundTripTime, timeout)
 	}
@@ -29,9 +24,9 @@ func (s *overloadScript) overloadDistantClient(rate float64, timeout time.Durati
 	s.offerLoad(rate, time.Second, timeout)
 	s.requireCommits(startTime, timeout)
 
-	setSlowdown(overloadSlowdown)
+	s.setSlowdown(overloadSlowdown)
 	s.offerLoad(rate, time.Second, timeout)
-	setSlowdown(1)
+	s.setSlowdown(1)
 }
 
 // The client must again commit every payment at the rate that it sustained before the overload.
@@ -82,8 +77,7 @@ func TestClientRecoversFromOverloadAfterRoundTripIncrease(t *testing.T) {
 	})
 }
 
-// Expected to fail: the client must also recover if its round trip varies by over a quarter.
-func TestKnownIssueRefusalsOutlastOverloadWithVaryingRoundTrip(t *testing.T) {
+func TestClientRecoversFromOverloadWithVaryingRoundTrip(t *testing.T) {
 	t.Parallel()
 	runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
 		const timeout, rate, cycleDuration = time.Second, 4000, 700 * time.Millisecond
@@ -100,6 +94,6 @@ func TestKnownIssueRefusalsOutlastOverloadWithVaryingRoundTrip(t *testing.T) {
 		s.offerLoad(rate, time.Second, timeout)
 		s.waitForPayments()
 		refusalCount = s.clients[0].GetStatistics().Overloads - refusalCount
-		s.ExpectKnownIssue(refusalCount > 0, refusalCount)
+		s.Require(refusalCount == 0, "refusalCount is %d, expected 0", refusalCount)
 	})
 }

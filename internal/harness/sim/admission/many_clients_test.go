@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -29,4 +30,33 @@ func TestManyClientsLearnOfFailoverWithoutProbes(t *testing.T) {
 		s.requireCommits(startTime, time.Second)
 		s.Require(probeCount == 0, "probeCount is %d, expected 0", probeCount)
 	})
+}
+
+// A message costs these nodes about 100 times as much as a real one, so the clients stand for 3,000 and 10,000.
+// Each of them sends a request before it learns of the overload, which lowers the goodput of the first window.
+func TestManyClientsKeepGoodputInOverloadAndRecover(t *testing.T) {
+	t.Parallel()
+	const window, recoveryTime, recoveredLatency = 2 * time.Second, time.Second, 250 * time.Millisecond
+	for _, kind := range []paymentKind{paymentKinds[0], paymentKinds[3]} {
+		for clientCount, minFirstRatio := range map[int]float64{30: 0.9, 100: 0.85} {
+			for _, factor := range []float64{2, 4, 10} {
+				t.Run(fmt.Sprintf("%s, %d clients, factor %g", kind.name, clientCount, factor), func(t *testing.T) {
+					t.Parallel()
+					runOverloadScript(t, kind, clientCount, func(s *overloadScript) {
+						capacity := s.measureCapacity()
+						s.offerLoad(capacity, warmUpDuration, paymentTimeout)
+						startTime := s.Now
+						s.offerLoad(factor*capacity, 2*window, paymentTimeout)
+						s.offerLoad(capacity/2, 2*recoveryTime, paymentTimeout)
+						s.waitForPayments()
+						first, second := s.getGoodput(startTime, window)/capacity, s.getGoodput(startTime+window, window)/capacity
+						t.Logf("capacity %.0f/s, goodput ratios %.2f and %.2f", capacity, first, second)
+						s.Require(first >= minFirstRatio && second >= 0.9, "goodput ratios are %.2f and %.2f, expected at least %v and 0.9", first, second, minFirstRatio)
+						s.requireCommits(startTime+2*window+recoveryTime, recoveredLatency)
+						s.requireOnlyRefusals()
+					})
+				})
+			}
+		}
+	}
 }
