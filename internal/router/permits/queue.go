@@ -75,9 +75,9 @@ type remoteLoop struct {
 
 	mutex               sync.Mutex
 	fresh, stale, batch permitQueue
-	// isRequesting is set while a task runs requestPermits. requesterMailbox, unless it is nil, wakes it.
-	isRequesting     bool
-	requesterMailbox platform.Mailbox
+	// isRequesting is set while a task runs requestPermits. requester is nil while that sleeps after a failure.
+	isRequesting bool
+	requester    *requester
 }
 
 // The indexes of a loop's queues.
@@ -377,8 +377,8 @@ func (q *permitQueue) pushWaiter(w *permitWaiter) {
 	if l.table.waiterCount.Add(1); !l.isRequesting {
 		l.isRequesting = true
 		l.table.platform.Go(l.requestPermits)
-	} else if isFirst && l.requesterMailbox != nil {
-		l.requesterMailbox.Wake()
+	} else if isFirst && l.requester != nil {
+		l.requester.mailbox.Wake()
 	}
 }
 

@@ -81,8 +81,8 @@ func (l *remoteLoop) runRequester() (isEmpty bool) {
 
 func (r *requester) close() {
 	r.loop.mutex.Lock()
-	if r.loop.requesterMailbox == r.mailbox {
-		r.loop.requesterMailbox = nil
+	if r.loop.requester == r {
+		r.loop.requester = nil
 	}
 	r.loop.mutex.Unlock()
 	r.mailbox.Close()
@@ -96,7 +96,7 @@ func (r *requester) planRequest(now time.Duration) (request *api.Request, queue 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	r.demotionTime = l.demoteStaleWaiters(now)
-	l.requesterMailbox = r.mailbox
+	l.requester = r
 	for index, q := range l.listQueues() {
 		count := int(q.count.Load())
 		isRequesting = isRequesting || count+r.pendingCounts[index] > 0
