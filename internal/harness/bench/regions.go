@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/harness/linkproxy"
@@ -83,6 +85,9 @@ func RunRegions(ctx context.Context, h *Harness, options RegionsOptions) (*Regio
 	if h.mesh == nil || h.delaysLinks {
 		return nil, errors.New("regions requires a temporary cluster without --round-trip")
 	}
+	if err := checkDescriptorLimit(h.clientCount, len(h.nodeIDs)); err != nil {
+		return nil, err
+	}
 	r := &regionsRun{Harness: h, RegionsOptions: options, timeline: h.startTimeline(ctx)}
 	background, err := r.startLoad(ctx)
 	if err != nil {
@@ -110,6 +115,20 @@ func RunRegions(ctx context.Context, h *Harness, options RegionsOptions) (*Regio
 	}
 	h.verifyDataSets(ctx, &r.report.Summary)
 	return &r.report, nil
+}
+
+// checkDescriptorLimit refuses a run whose clients would lose their leases for lack of connections.
+func checkDescriptorLimit(clientCount, nodeCount int) error {
+	// A connection has one descriptor in its client and two in its proxy. A client has up to two per node.
+	const descriptorsPerLink, reservedCount = 6, 2000
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if count := uint64(clientCount*nodeCount*descriptorsPerLink + reservedCount); count > limit.Cur {
+		return fmt.Errorf("%d clients of %d nodes need up to %d file descriptors, but the limit is %d: raise it, or lower --clients", clientCount, nodeCount, count, limit.Cur)
+	}
+	return nil
 }
 
 func (r *regionsRun) startLoad(ctx context.Context) (*paymentLoad, error) {
