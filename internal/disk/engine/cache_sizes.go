@@ -20,7 +20,8 @@ const (
 	// minMemtableBytes is also the size of the first memtable.
 	minMemtableBytes = 32 << 20
 	// A restart applies again what a memtable held, which these limits keep to a few seconds.
-	maxMemtableBytes, maxMemtableBytesPerCore = 512 << 20, 64 << 20
+	// Compactions rewrite less the larger a memtable is. See journal/write-amplification.md.
+	maxMemtableBytes, maxMemtableBytesPerCore = 512 << 20, 256 << 20
 	// diskBytesPerMemtableByte keeps two memtables within the disk's reserve.
 	diskBytesPerMemtableByte = 64
 
