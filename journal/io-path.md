@@ -50,9 +50,38 @@ A kernel worker completes an asynchronous sync, and its time is not charged to t
 
 **Wrong guess.** Polling the sockets was expected to gain by itself. The one, disturbed run showed nothing while the log's writer still woke threads.
 
+## One event queue for all loops
+
+With a queue per loop, more loops cost more at a low rate. Whenever the runtime's poller returned two goroutines, it started a second
+thread, and the two threads then woke each other. Now all data loops, their readers and the log's writer are tasks of one `Poller`,
+and further workers join only after 0.4 ms of work or before a long turn. The default became one loop per core, up to 8.
+
+| Option | Reason against it, not measured |
+|---|---|
+| Lower `GOMAXPROCS` at a low rate | One processor did cost least (1,134 µs with 8 loops, against 1,666), but compactions and handshakes would share it in slices of 10 ms |
+| Move partitions between loops | A loop owns its store's buffer, its permits and its timers |
+| Nest each loop's queue in the first | One more `epoll_wait` per event, and one loop still decodes all requests of a connection |
+
+`--rate 750 --partitions 150 --accounts 50000` for 8 s on five CPUs, at load averages of 50 to 180, in µs per payment. Each row is one
+period of alternating runs. 702112f cost 1,690 in that of the first two rows, and 2,051 and 2,046 in that of the last.
+
+| Change | Before | After |
+|---|---|---|
+| One queue, 8 loops | 1,378 | 1,115 |
+| One queue, 1 loop | 972 | 982 |
+| A deferred outcome joins a batch of any loop, and consecutive short turns flush once; 8 loops | 1,100, 1,129 | 1,071, 944 |
+| Its disk bytes | 9,137, 9,240 | 8,293, 8,211 |
+| The same build with 1 loop | | 1,048, 902 |
+| That change, the writer as a task, and 5 loops in place of 2 | 1,085, 1,097 | 1,006, 1,030 |
+
+The writer as a task reverses the rejection of `io_submit` on a loop's thread. It is still a blocking system call, and a spare worker takes
+over after 10 ms, which is when the runtime would have noticed. On an idle log that takes 100 ms.
+
 ## Open
 
-- The default costs 61 to 79% of the baseline, and the target is 45%. More loops cost more at a low rate and write more to the disk, probably because
-  a deferred outcome joins only a batch of its own loop. The default loop count is unchanged until that is solved. More loops also divide the memory limit.
+- What remains at the low rate is mostly the kernel: 13% in sends, 12% in waking up, 8% in `io_submit`. Only fewer messages and syncs would help.
+- An idle node with 3,300 replicas took 2.5% of a core under `perf stat`, against a target of 2%. Half of that is waking threads, for pings, for the
+  100 ms timers of `PaceRuntimeMonitor` and of Pebble's compaction scheduler, and for reading each thread's `schedstat`.
+- More loops divide the memory limit and the window to each peer.
 - The kernel destroys a process's asynchronous I/O context before it closes its sockets, which may delay the detection of a crash. This is unmeasured.
-- One loop decodes all requests of a connection, and every large response locks one `quota.Pool`.
+- Every large response locks one `quota.Pool`. Small ones take no lock of it.
