@@ -97,6 +97,7 @@ func (d *Detector) Tick(progress Progress, now time.Duration) {
 	gap := now - d.tickTime
 	d.tickTime = now
 	d.tickCount++
+	d.monitor.cpu.isIdle = d.monitor.cpu.isIdle && progress.LogLatency == 0
 	d.monitor.scheduling.addSample(max(gap-PingInterval, 1), now)
 	for id, peer := range d.peers {
 		if gap > lateTickDelay {

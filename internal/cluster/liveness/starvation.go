@@ -10,6 +10,10 @@ import (
 const (
 	// cpuSampleInterval covers more than two default periods of a CPU quota.
 	cpuSampleInterval = 250 * time.Millisecond
+	// idleSampleInterval replaces it for a node that writes nothing to its log, and has run or waited
+	// for less than the inverse of idleDivisor of its time. Each sample reads a file per thread, which
+	// would be a fifth of that node's CPU time (journal/steady-state.md).
+	idleSampleInterval, idleDivisor = 2 * time.Second, 10
 	// minDeniedDivisor is the inverse of the least part of its time that a starved node waits for a CPU.
 	minDeniedDivisor = 3
 	// starvedFactor is the ratio to the median CPU delay above which a node is starved.
@@ -23,6 +27,8 @@ type cpuMonitor struct {
 	delays     latencyWindow
 	usage      env.CPUUsage
 	sampleTime time.Duration
+	// isIdle selects idleSampleInterval for the next sample.
+	isIdle bool
 	// deniedCount is the number of consecutive samples in which the node lacked CPU time.
 	deniedCount int
 	// holdDuration is how long the node stays degraded after starvedTime, when it was last starved.
@@ -31,7 +37,7 @@ type cpuMonitor struct {
 
 // SampleCPU precedes each Tick. It calls getUsage if a sample is due.
 func (d *Detector) SampleCPU(getUsage func() env.CPUUsage, now time.Duration) {
-	if m := &d.monitor.cpu; now-m.sampleTime >= cpuSampleInterval {
+	if m := &d.monitor.cpu; now-m.sampleTime >= idleSampleInterval || now-m.sampleTime >= cpuSampleInterval && !m.isIdle {
 		m.addSample(getUsage(), now)
 	}
 }
@@ -40,6 +46,7 @@ func (m *cpuMonitor) addSample(usage env.CPUUsage, now time.Duration) {
 	elapsedTime, runTime := now-m.sampleTime, usage.RunTime-m.usage.RunTime
 	// Threads also wait for each other, but a process is denied only CPU time that it has not used.
 	deniedTime := min(usage.WaitTime-m.usage.WaitTime, time.Duration(usage.CPUCount)*elapsedTime-runTime)
+	m.isIdle = idleDivisor*(runTime+usage.WaitTime-m.usage.WaitTime) < elapsedTime
 	m.usage, m.sampleTime = usage, now
 	if runTime <= 0 {
 		m.delays, m.deniedCount = latencyWindow{}, 0

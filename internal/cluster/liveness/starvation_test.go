@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 )
@@ -64,4 +66,21 @@ func TestRecurringStarvationDoublesItsDuration(t *testing.T) {
 			t.Errorf("the node stayed degraded for %v, expected %v", actual, expected)
 		}
 	}
+}
+
+func TestIdleNodeSamplesItsCPURarely(t *testing.T) {
+	countSamples := func(input tickInput) int {
+		nodes := newTrio()
+		nodes.runTicks(int(idleSampleInterval/PingInterval), input)
+		previousCount := nodes.detector.monitor.cpu.delays.count
+		nodes.runTicks(60, input)
+		return nodes.detector.monitor.cpu.delays.count - previousCount
+	}
+	input := newFastInput()
+	input.cpu.RunTime = PingInterval / 100
+	require.Equal(t, 20, countSamples(input), "with log writes")
+	input.progress.LogLatency = 0
+	require.Equal(t, 3, countSamples(input), "idle")
+	input.cpu.WaitTime = PingInterval / 2
+	require.Equal(t, 20, countSamples(input), "waiting for a CPU")
 }
