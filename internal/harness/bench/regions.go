@@ -119,8 +119,9 @@ func RunRegions(ctx context.Context, h *Harness, options RegionsOptions) (*Regio
 
 // checkDescriptorLimit refuses a run whose clients would lose their leases for lack of connections.
 func checkDescriptorLimit(clientCount, nodeCount int) error {
-	// A connection has one descriptor in its client and two in its proxy. A client has up to two per node.
-	const descriptorsPerLink, reservedCount = 6, 2000
+	// A connection has one descriptor in its client and two in its proxy. A client has up to two per node,
+	// and a cut proxy also holds their repeated dials.
+	const descriptorsPerLink, reservedCount = 8, 2000
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return err

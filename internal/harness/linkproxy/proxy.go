@@ -2,14 +2,19 @@ package linkproxy
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // bufferBytes is the most that one direction forwards in one write.
 const bufferBytes = 64 << 10
+
+const acceptRetryInterval = 10 * time.Millisecond
 
 // proxy forwards the connections of one ordered pair of nodes.
 type proxy struct {
@@ -84,7 +89,11 @@ func (p *proxy) serve(ctx context.Context, tasks *sync.WaitGroup) {
 	for {
 		dialer, err := p.listener.Accept()
 		if err != nil {
-			return
+			// A lack of descriptors must not cut the link permanently.
+			if wait.Sleep(ctx, acceptRetryInterval) != nil || errors.Is(err, net.ErrClosed) {
+				return
+			}
+			continue
 		}
 		tasks.Go(func() { p.forwardConnection(ctx, dialer, tasks) })
 	}
