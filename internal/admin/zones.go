@@ -54,12 +54,10 @@ func (a *Admin) DrainNodes(ctx context.Context, nodeIDs []uint64) error {
 	if err := a.setNodesDraining(ctx, changedIDs, true); err != nil {
 		return errors.Join(err, a.UndrainNodes(ctx, changedIDs))
 	}
-	for _, id := range nodeIDs {
-		if err := a.DrainForStop(ctx, id); err != nil {
-			return err
-		}
-	}
-	return nil
+	// Each wait ends by itself once it makes no progress.
+	return errors.Join(platform.RunTasks(ctx, platform.NoTaskTimeout, nodeIDs, func(ctx context.Context, index int) error {
+		return a.DrainForStop(ctx, nodeIDs[index])
+	})...)
 }
 
 // UndrainNodes is Undrain for all nodeIDs at once.

@@ -3,7 +3,6 @@ package unsaferecovery
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync/atomic"
 
 	"github.com/handoffdb/handoffdb/internal/base/platform"
@@ -57,7 +56,7 @@ func runParallel[T any](ctx context.Context, current *stage, workerCount int, el
 		return nil
 	}
 	if workerCount = min(workerCount, len(elements)); workerCount > 1 {
-		platform.RunTasks(ctx, math.MaxInt64/2, make([]struct{}, workerCount), runTasks)
+		platform.RunTasks(ctx, platform.NoTaskTimeout, make([]struct{}, workerCount), runTasks)
 	} else {
 		_ = runTasks(ctx, 0)
 	}

@@ -2,12 +2,16 @@ package platform
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 )
 
 // taskPollInterval is short against the timeouts of administrative work.
 const taskPollInterval = 10 * time.Millisecond
+
+// NoTaskTimeout makes RunTasks wait until its tasks or its context end.
+const NoTaskTimeout = time.Duration(math.MaxInt64 / 2)
 
 // RunTasks calls task for all elements concurrently, cancels the calls after
 // timeout, and returns their errors once all have returned.
