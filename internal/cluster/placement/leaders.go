@@ -43,16 +43,17 @@ func (p *planner) planLeaderBalance() {
 	for _, n := range sources {
 		nodeCounts[n.leaderRank]++
 	}
-	for hasProgress := true; hasProgress; {
-		hasProgress = false
-		for _, from := range slices.SortedStableFunc(slices.Values(sources), func(a, b *node) int {
-			return cmp.Compare(b.weighLoad(b.leaderLoad), a.weighLoad(a.leaderLoad))
-		}) {
+	// A node without a transfer waits for the next round, since each attempt visits all its leaders.
+	for len(sources) > 0 {
+		slices.SortStableFunc(sources, func(a, b *node) int { return cmp.Compare(b.weighLoad(b.leaderLoad), a.weighLoad(a.leaderLoad)) })
+		var remaining []*node
+		for _, from := range sources {
 			meanLoad := totalLoads[from.leaderRank] / nodeCounts[from.leaderRank]
 			if from.transferCount < maxTransfersPerNode && p.hasCapacity(ActionTransferLeader) && p.planTransfer(from, meanLoad) {
-				hasProgress = true
+				remaining = append(remaining, from)
 			}
 		}
+		sources = remaining
 	}
 }
 
@@ -84,13 +85,13 @@ func (p *planner) planTransfer(from *node, meanLoad float64) (isPlanned bool) {
 		if part.IsPinned || part.hasAction || part.leaving != nil {
 			continue
 		}
-		isSettled := part.isSettled()
 		for _, to := range part.replicas {
-			if to.leaderRank != from.leaderRank || !isSettled && (part.isCatchingUp(to.ID) || !p.canRelieve(part, to, meanLoad)) {
+			surplus := from.weighLoad(from.leaderLoad-part.getLoad()/2) - to.weighLoad(to.leaderLoad+part.getLoad()/2)
+			gain := surplus * part.getLoad()
+			if surplus <= margin || gain <= maxGain || to.leaderRank != from.leaderRank || to.transferCount >= maxTransfersPerNode || !part.acceptsLeader(to) {
 				continue
 			}
-			surplus := from.weighLoad(from.leaderLoad-part.getLoad()/2) - to.weighLoad(to.leaderLoad+part.getLoad()/2)
-			if gain := surplus * part.getLoad(); surplus > margin && gain > maxGain && part.acceptsLeader(to) && to.transferCount < maxTransfersPerNode {
+			if part.isSettled() || !part.isCatchingUp(to.ID) && p.canRelieve(part, to, meanLoad) {
 				selected, target, maxGain = part, to, gain
 			}
 		}

@@ -291,7 +291,8 @@ func compareFills(a, b *node) int { return cmp.Compare(a.getFill(0), b.getFill(0
 
 // planReplicaBalance fills the emptiest nodes. Every move satisfies improvesFill, so the moves come to an end.
 func (p *planner) planReplicaBalance() {
-	if len(p.eligible) == 0 {
+	// A repair with a move for every node needs the links, and changes all fills.
+	if p.actionCounts[ActionMoveReplica] >= len(p.eligible) {
 		return
 	}
 	destinations := slices.SortedStableFunc(slices.Values(p.eligible), compareFills)
