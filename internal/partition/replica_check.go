@@ -24,6 +24,8 @@ func (l *leader) handleLogCheck(c *call, request *api.LogCheck) {
 		refuseCall(c, "replica checks need format version %d, which is not active", format.ReplicaChecks)
 		return
 	}
-	l.announcesCommit = true
-	l.Propose(&logpb.Command{Body: &logpb.Command_CheckId{CheckId: request.CheckId}}, func(storage.Effects) { l.respondWithRoute(c) })
+	l.Propose(&logpb.Command{Body: &logpb.Command_CheckId{CheckId: request.CheckId}}, func(storage.Effects) {
+		l.announcesCommit = true
+		l.respondWithRoute(c)
+	})
 }
