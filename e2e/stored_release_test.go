@@ -169,6 +169,7 @@ func TestStoredDataDirectoriesOpenWhole(t *testing.T) {
 			}
 			c.requireRows(expected)
 		}
+		c.runCommand("check", "replicas")
 		startKeys, _ := c.listPartitionLayout()
 		require.Equal(t, stored.StartKeys, startKeys)
 	})

@@ -101,6 +101,8 @@ func TestRunningClusterOfReleaseUpgradesUnderPayments(t *testing.T) {
 	restartNode(2, current)
 	c.waitForFormatVersion(format.LatestVersion)
 	payers = append(payers, c.startPayer(c.release, "released-later"), c.startPayer(current, "current-later"))
+	// The replicas have applied the same entries with different builds.
+	c.runCommand("check", "replicas")
 
 	c.requireSuccess(c.Terminate(2))
 	c.requireRefusal(c.Nodes[1], c.release, payers)

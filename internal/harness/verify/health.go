@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/replicacheck"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 )
 
@@ -90,6 +91,18 @@ func checkRunning(cluster *localcluster.Cluster, nodes ...localcluster.Node) err
 		}
 	}
 	return nil
+}
+
+// compareReplicas fails if a replica differs or is damaged. One that the controller is moving may remain unchecked.
+func compareReplicas(ctx context.Context, operator *admin.Admin) error {
+	const bytesPerSecond = 1 << 30
+	var faults []error
+	err := replicacheck.Checker{Cluster: operator, BytesPerSecond: bytesPerSecond}.CheckAll(ctx, func(result replicacheck.Result) {
+		if result.HasFault() {
+			faults = append(faults, fmt.Errorf("the replicas of partition %d disagree at index %d: %+v", result.PartitionID, result.Index, result.Problems))
+		}
+	})
+	return errors.Join(append(faults, err)...)
 }
 
 // CheckLogs fails if a node has crashed, even one that was about to be killed.

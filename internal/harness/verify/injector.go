@@ -84,7 +84,10 @@ func (r *run) verifyLocalCluster(ctx context.Context, config history.Config) (er
 				return err
 			}
 		}
-		return WaitUntilHealthy(ctx, i.cluster, r.admin)
+		if err := WaitUntilHealthy(ctx, i.cluster, r.admin); err != nil {
+			return err
+		}
+		return compareReplicas(ctx, r.admin)
 	})
 	if err != nil {
 		return err
