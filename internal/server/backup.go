@@ -16,7 +16,7 @@ import (
 // prepareBackups precedes the first request. It deletes the temporary files of the previous process.
 func (s *Server) prepareBackups() error {
 	s.backupTasks.Execute = s.executeBackupTask
-	s.archiver.GetCluster, s.archiver.Logger = s.consoleAdmin.get, s.logger
+	s.archiver.NodeID, s.archiver.GetCluster, s.archiver.Logger = s.config.Node.Node.Id, s.consoleAdmin.get, s.logger
 	s.archiver.IsActive = func() bool {
 		return s.node.IsMetadataLeader() && format.IsActive(format.ChangeFeeds, s.node.GetFormatVersion())
 	}

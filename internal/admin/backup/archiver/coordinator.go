@@ -27,6 +27,7 @@ const (
 
 // Coordinator drives the archive while its node leads the metadata partition.
 type Coordinator struct {
+	NodeID     uint64
 	IsActive   func() bool
 	GetCluster func(context.Context) (*admin.Admin, error)
 	Logger     *slog.Logger
@@ -91,7 +92,7 @@ func (c *Coordinator) executeRound(ctx context.Context) error {
 		return nil
 	}
 	if c.supervisor == nil {
-		if c.supervisor, err = startSupervisor(ctx, cluster, c.Logger, status); err != nil {
+		if c.supervisor, err = startSupervisor(ctx, cluster, c.Logger, c.NodeID, status); err != nil {
 			return err
 		}
 	}

@@ -52,6 +52,11 @@ func writeGeneration(ctx context.Context, destination *archive.Archive, generati
 	return destination.WriteGeneration(ctx, generation)
 }
 
+// hasCaughtUp lets a task that starts behind upload as soon as it has reached the present.
+func hasCaughtUp(after, resolved int64) bool {
+	return time.Duration(resolved-after) >= minObjectPeriod && time.Since(time.Unix(0, resolved)) < feedPollInterval
+}
+
 // writeLogObject archives the changes above span.After, and sets span.Until.
 func writeLogObject(ctx context.Context, reader *feedclient.Reader, destination *archive.Archive, span *api.LogSpan) (*api.ShardProgress, error) {
 	writer, err := destination.NewWriter()
@@ -74,7 +79,7 @@ func writeLogObject(ctx context.Context, reader *feedclient.Reader, destination 
 			if err := writer.AddRecord(&changes.Record{Position: position, Body: body}); err != nil {
 				return nil, err
 			}
-		} else if time.Since(startTime) >= minObjectPeriod || writer.ByteCount >= maxObjectBytes {
+		} else if time.Since(startTime) >= minObjectPeriod || writer.ByteCount >= maxObjectBytes || hasCaughtUp(span.After, event.Timestamp) {
 			progress := &api.ShardProgress{Timestamp: event.Timestamp, CompleteTime: min(event.Timestamp, time.Now().UnixNano())}
 			// Clocks that are ahead of the wall time stand still without commits.
 			if span.Until = event.Timestamp; span.Until == span.After {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,11 +36,24 @@ type supervisor struct {
 	interruption error
 }
 
-func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Logger, status *admin.BackupStatus) (s *supervisor, err error) {
+// startSupervisor asks only the local node for the members, since another may be silent.
+func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Logger, localID uint64, status *admin.BackupStatus) (s *supervisor, err error) {
 	s = &supervisor{cluster: cluster, logger: logger, record: status.Record, dispatcher: tasks.NewDispatcher(cluster.GetRouter(), nodeTimeout)}
-	if s.nodeIDs, err = tasks.ListNodeIDs(ctx, cluster.GetRouter()); err != nil {
+	routes, err := cluster.GetRouter().CallNode(ctx, localID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}}}, admin.NodeTimeout)
+	if err != nil {
 		return nil, err
 	}
+	for _, node := range routes.GetRoutes().GetNodes() {
+		if !node.Removed {
+			s.nodeIDs = append(s.nodeIDs, node.Id)
+		}
+	}
+	slices.Sort(s.nodeIDs)
+	local, err := cluster.QueryNodeStatus(ctx, localID, &api.GetNodeStatus{LeadersOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	s.dispatcher.AvoidNodes(local.UnreachableIds)
 	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	s.shards = cloneShards(status.Shards)
 	for shard, progress := range status.Shards {

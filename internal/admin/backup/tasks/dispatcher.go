@@ -55,6 +55,15 @@ func NewDispatcher(routes *router.Router, callTimeout time.Duration) *Dispatcher
 	return &Dispatcher{router: routes, callTimeout: callTimeout, taskCounts: map[uint64]int{}, failureTimes: map[uint64]time.Time{}}
 }
 
+// AvoidNodes treats nodeIDs as if a task had just failed on them.
+func (d *Dispatcher) AvoidNodes(nodeIDs []uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, nodeID := range nodeIDs {
+		d.failureTimes[nodeID] = time.Now()
+	}
+}
+
 // RunTask returns once task is done on one of nodeIDs. The end of ctx leaves it running, for up to its idle timeout.
 func (d *Dispatcher) RunTask(ctx context.Context, nodeIDs []uint64, task Task) error {
 	for attemptCount := 0; ; attemptCount++ {
