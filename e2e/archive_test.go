@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -116,8 +117,13 @@ func TestArchiveSurvivesLossOfEveryNode(t *testing.T) {
 		return err
 	})
 	source.runArchiveCommand("start", destination)
-	source.splitAt("a/01000")
-	source.splitAt("ledger/time/")
+	for _, key := range []string{"a/01000", "ledger/time/"} {
+		// A partition refuses a split during a switch.
+		source.waitUntil("the partition is split", func() bool {
+			_, err := source.admin.SplitPartition(source.ctx, []byte(key))
+			return err == nil
+		})
+	}
 	switches.stop()
 
 	// The lost node coordinates the archive, and writes one of its shards.
@@ -164,6 +170,13 @@ func TestArchiveRestoresEveryInstantOfEveryGeneration(t *testing.T) {
 	source.commitRows(large)
 	source.requireSuccess(source.store.Apply(source.ctx, client.Add([]byte("large/sum"), 2), client.Delete([]byte("large/deleted"))))
 	source.requireSuccess(source.store.Apply(source.ctx, client.RequirePresent([]byte("large/sum")), client.Add([]byte("large/sum"), 3), client.Add([]byte("large/deleted"), 1)))
+	source.requireSuccess(source.store.Run(source.ctx, func(txn *client.Txn) error {
+		err := txn.Put(source.ctx, []byte("large/own"), []byte("40"))
+		for key, value := range generateRows("large/second/", 5<<20) {
+			err = errors.Join(err, txn.Put(source.ctx, []byte(key), []byte(value)))
+		}
+		return errors.Join(err, txn.DeleteRange(source.ctx, []byte("a/04"), []byte("large/00010")), txn.Add(source.ctx, []byte("large/own"), 2))
+	}))
 	instants = append(instants, source.captureInstant())
 	require.Equal(t, "stopped", source.runArchiveCommand("stop", destination).State)
 	require.NotContains(t, source.runCommand("feed", "list"), api.ArchiveFeedPrefix)
@@ -357,6 +370,39 @@ func TestArchiveTakesNewBaseAfterItsFeedIsLostAndPrunes(t *testing.T) {
 	c.waitUntil("one generation remains", func() bool { return len(listFiles(t, destination, "[0-9]*")) == 1 })
 	c.requireInstant(destination, after)
 	c.requireCommandFailure("first restorable", "backup", "verify", destination, "--as-of", before.asOf)
+}
+
+func TestArchiveKeepsCommitsThatUnsafeRecoveryLoses(t *testing.T) {
+	c, destination := startCluster(t), t.TempDir()
+	c.commitRows(rows{"alice": "1", "zoe": "1"})
+	c.runArchiveCommand("start", destination)
+	c.runCommand("feed", "create", "all", "", "")
+	c.moveLeadersToNode1()
+	c.requireSuccess(c.Kill(1))
+	c.requireSuccess(c.store.Apply(c.ctx, client.Add([]byte("alice"), -10), client.Add([]byte("zoe"), 10)))
+	lost := c.captureInstant()
+	_, cursor := c.readFeedUntilNow()
+	c.waitUntilArchived(time.Now())
+
+	c.recoverFromNode1()
+	c.requireCommandFailure("interrupted", "feed", "read", "all", "--cursor", cursor)
+	c.requireSuccess(c.store.Apply(c.ctx, client.Add([]byte("alice"), -1), client.Add([]byte("zoe"), 1)))
+	c.waitUntilArchived(time.Now())
+	target := startOtherCluster(t)
+	target.runCommand("backup", "restore", destination)
+	target.requireRows(rows{"alice": "0", "zoe": "2"})
+	target.requireInstant(destination, lost)
+}
+
+func TestArchiveAndFeedOfRestoredClusterOmitNoRows(t *testing.T) {
+	source, target, destination := startCluster(t), startOtherCluster(t), t.TempDir()
+	source.commitRows(rows{"alice": "1", "zoe": "2"})
+	target.runArchiveCommand("start", destination)
+	target.runCommand("feed", "create", "all", "", "")
+	target.runCommand("backup", "restore", source.createBackup())
+	target.requireCommandFailure("restored", "feed", "read", "all")
+	target.runArchiveCommand("stop", destination)
+	source.requireInstant(destination, instant{target.runArchiveCommand("status", destination).RestorableTime.Format(time.RFC3339Nano), rows{"alice": "1", "zoe": "2"}})
 }
 
 func TestRangeIsRestoredUnderPrefixWithoutOverwriting(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
@@ -22,6 +23,8 @@ func (s *Server) prepareBackups() error {
 	}
 	return os.RemoveAll(s.directory.GetScratchPath())
 }
+
+func (s *Server) countCommits() uint64 { return s.node.GetMetrics().Get(metrics.Commits) }
 
 func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec, report tasks.ReportFunc) (err error) {
 	scratchPath := s.directory.GetScratchPath()
@@ -58,7 +61,8 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 	case *api.BackupTaskSpec_Log:
 		return archiver.ExecuteLogTask(ctx, connections.Cluster, destination, kind.Log, report)
 	case *api.BackupTaskSpec_Base:
-		return archiver.ExecuteBaseTask(ctx, connections.Cluster, connections.Database, destination, kind.Base, report)
+		copier := archiver.BaseCopier{Cluster: connections.Cluster, Database: connections.Database, Destination: destination, CountCommits: s.countCommits}
+		return copier.ExecuteTask(ctx, kind.Base, report)
 	case *api.BackupTaskSpec_PruneBefore:
 		return destination.DeleteGenerationsBefore(ctx, kind.PruneBefore)
 	}

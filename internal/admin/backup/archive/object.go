@@ -29,10 +29,10 @@ const (
 	maxNameBytes  = 1 << 10
 )
 
-// The constructors fail only for invalid options.
+// The constructors fail only for invalid options. A compressor works while its caller reads the next page.
 var (
 	compressors = sync.Pool{New: func() any {
-		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes), zstd.WithEncoderConcurrency(1))
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes), zstd.WithEncoderConcurrency(2))
 		return compressor
 	}}
 	decompressors = sync.Pool{New: func() any {
@@ -111,8 +111,9 @@ func (w *Writer) Commit(ctx context.Context, name string) error {
 
 // Close discards the object unless it is committed.
 func (w *Writer) Close() {
-	w.upload.Close()
+	// This waits for its background writes.
 	w.compressor.Reset(nil)
+	w.upload.Close()
 	compressors.Put(w.compressor)
 }
 

@@ -17,9 +17,18 @@ import (
 // snapshotTimeout is how long a partition retains overwritten rows for a task whose node has died.
 const snapshotTimeout = time.Minute
 
-// ExecuteBaseTask copies the remaining partitions of a shard, and writes its manifest.
-func ExecuteBaseTask(ctx context.Context, cluster *admin.Admin, database *client.Client, destination *archive.Archive, task *api.ArchiveBaseTask, report tasks.ReportFunc) error {
-	if err := writeGeneration(ctx, destination, task.Generation, task.Shard); err != nil {
+// BaseCopier executes the base tasks of a node.
+type BaseCopier struct {
+	Cluster     *admin.Admin
+	Database    *client.Client
+	Destination *archive.Archive
+	// CountCommits returns how many transactions the node has committed as a leader.
+	CountCommits func() uint64
+}
+
+// ExecuteTask copies the remaining partitions of a shard, and writes its manifest.
+func (c *BaseCopier) ExecuteTask(ctx context.Context, task *api.ArchiveBaseTask, report tasks.ReportFunc) error {
+	if err := writeGeneration(ctx, c.Destination, task.Generation, task.Shard); err != nil {
 		return err
 	}
 	bounds := archive.GetShardBounds(task.Generation, task.Shard)
@@ -27,20 +36,20 @@ func ExecuteBaseTask(ctx context.Context, cluster *admin.Admin, database *client
 	if len(base.Pieces) == 0 {
 		base.NextKey = bounds.Start
 	}
-	for !base.IsComplete {
+	for pacer := newPacer(c.CountCommits); !base.IsComplete; {
 		// The route only bounds the size of a piece, so it may be stale.
-		route, err := cluster.LocateKey(ctx, base.NextKey)
+		route, err := c.Cluster.LocateKey(ctx, base.NextKey)
 		if err != nil {
 			return err
 		}
 		start, end := route.Partition.ClampRange(base.NextKey, bounds.End)
-		piece, err := writePiece(ctx, database, destination, task, start, end)
+		piece, err := c.writePiece(ctx, pacer, task, start, end)
 		if err != nil {
 			return err
 		}
 		base.Pieces, base.NextKey, base.IsComplete = append(base.Pieces, piece), end, string(end) == string(bounds.End)
 		if base.IsComplete {
-			if err := destination.WriteManifest(ctx, task.Shard, base); err != nil {
+			if err := c.Destination.WriteManifest(ctx, task.Shard, base); err != nil {
 				return err
 			}
 		}
@@ -49,13 +58,13 @@ func ExecuteBaseTask(ctx context.Context, cluster *admin.Admin, database *client
 	return nil
 }
 
-func writePiece(ctx context.Context, database *client.Client, destination *archive.Archive, task *api.ArchiveBaseTask, start, end []byte) (*api.BasePiece, error) {
-	writer, err := destination.NewWriter()
+func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.ArchiveBaseTask, start, end []byte) (*api.BasePiece, error) {
+	writer, err := c.Destination.NewWriter()
 	if err != nil {
 		return nil, err
 	}
 	defer writer.Close()
-	snapshot, err := database.OpenSnapshot(ctx, start, end, client.WithTimeout(snapshotTimeout), client.WithRenewal())
+	snapshot, err := c.Database.OpenSnapshot(ctx, start, end, client.WithTimeout(snapshotTimeout), client.WithRenewal())
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +81,7 @@ func writePiece(ctx context.Context, database *client.Client, destination *archi
 		if err != nil {
 			return nil, err
 		}
+		pacer.addBytes(len(row.Key) + len(row.Value))
 	}
 	snapshot.Close()
 	piece.ObjectName = archive.NewPieceName(task.Generation.Id, task.Shard, piece.Timestamp)
