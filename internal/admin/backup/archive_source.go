@@ -22,6 +22,8 @@ import (
 const (
 	// maxTaskFailures ends a restore whose task fails on several nodes. An unreachable node does not count.
 	maxTaskFailures = 4
+	// tasksPerNode lets one task write while another replays its log.
+	tasksPerNode = 2
 	// maxLocalTasks bounds the memory of a command that reads the shards itself.
 	maxLocalTasks = 4
 )
@@ -158,5 +160,5 @@ func (s *archiveSource) selectRunner(ctx context.Context) (runTask taskRunner, t
 			return fmt.Errorf("%w; pass --local if only this process can read the archive", err)
 		}
 		return err
-	}, len(nodeIDs), err
+	}, tasksPerNode * len(nodeIDs), err
 }

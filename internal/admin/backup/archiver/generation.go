@@ -19,6 +19,8 @@ const (
 	feedPartitionBytes = 1 << 30
 	// maxShardPartitions bounds the work of one task, and the size of its api.BaseCopy.
 	maxShardPartitions = 128
+	// minShardsPerNode lets one task work while another waits for its next page.
+	minShardsPerNode = 2
 )
 
 func newFeedName() string { return api.ArchiveFeedPrefix + rand.Text() }
@@ -72,7 +74,7 @@ func planShards(ctx context.Context, cluster *admin.Admin) (starts [][]byte, err
 	if err != nil {
 		return nil, err
 	}
-	shardsPerNode := 1 + (len(routes)-1)/(len(nodeIDs)*maxShardPartitions)
+	shardsPerNode := max(1+(len(routes)-1)/(len(nodeIDs)*maxShardPartitions), minShardsPerNode)
 	for index, count := 0, min(shardsPerNode*len(nodeIDs), len(routes)); index < count; index++ {
 		starts = append(starts, routes[index*len(routes)/count].Partition.Start)
 	}

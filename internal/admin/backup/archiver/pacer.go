@@ -1,16 +1,14 @@
 package archiver
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// busyCommitRate is the node's commits per second from which on a base copy yields to them.
 	busyCommitRate = 100
-	// pauseFactor makes a busy node copy for a fifth of the time.
-	pauseFactor = 4
+	// pauseFactor makes each task of a busy node copy for a tenth of the time.
+	pauseFactor = 9
 	// maxPause keeps a wait for a partition or for the destination from being multiplied.
-	maxPause = 50 * time.Millisecond
+	maxPause = 100 * time.Millisecond
 	// stepBytes is about one page of a scan.
 	stepBytes  = 256 << 10
 	ratePeriod = 200 * time.Millisecond
