@@ -731,7 +731,10 @@ type BackupTask struct {
 	// Starts the task unless the node has it.
 	Spec *BackupTaskSpec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Ends the task, and discards its result.
-	IsCanceled    bool `protobuf:"varint,3,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
+	IsCanceled bool `protobuf:"varint,3,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
+	// For a log task: the highest progress of any shard. Its partitions advance their clocks to it, since
+	// a restore ends at the lowest progress.
+	MaxTimestamp  int64 `protobuf:"varint,4,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +788,13 @@ func (x *BackupTask) GetIsCanceled() bool {
 		return x.IsCanceled
 	}
 	return false
+}
+
+func (x *BackupTask) GetMaxTimestamp() int64 {
+	if x != nil {
+		return x.MaxTimestamp
+	}
+	return 0
 }
 
 type BackupTaskSpec struct {
@@ -1320,12 +1330,14 @@ func (x *RangeCopy) GetPrefix() []byte {
 }
 
 type BackupTaskState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Phase         BackupTaskPhase        `protobuf:"varint,1,opt,name=phase,proto3,enum=handoffdb.BackupTaskPhase" json:"phase,omitempty"`
-	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Log           *ShardProgress         `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
-	Base          *BaseCopy              `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
-	Restore       *RestoreTotals         `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Phase   BackupTaskPhase        `protobuf:"varint,1,opt,name=phase,proto3,enum=handoffdb.BackupTaskPhase" json:"phase,omitempty"`
+	Error   string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Log     *ShardProgress         `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
+	Base    *BaseCopy              `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
+	Restore *RestoreTotals         `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The latest BackupTask.max_timestamp.
+	MaxTimestamp  int64 `protobuf:"varint,6,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1405,13 @@ func (x *BackupTaskState) GetRestore() *RestoreTotals {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *BackupTaskState) GetMaxTimestamp() int64 {
+	if x != nil {
+		return x.MaxTimestamp
+	}
+	return 0
 }
 
 type RestoreTotals struct {
@@ -1523,13 +1542,14 @@ const file_archive_proto_rawDesc = "" +
 	"\tlog_error\x18\x04 \x01(\tR\blogError\x12\x1d\n" +
 	"\n" +
 	"base_error\x18\x05 \x01(\tR\tbaseError\x12,\n" +
-	"\x12copied_piece_count\x18\x06 \x01(\x04R\x10copiedPieceCount\"l\n" +
+	"\x12copied_piece_count\x18\x06 \x01(\x04R\x10copiedPieceCount\"\x91\x01\n" +
 	"\n" +
 	"BackupTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x04spec\x18\x02 \x01(\v2\x19.handoffdb.BackupTaskSpecR\x04spec\x12\x1f\n" +
 	"\vis_canceled\x18\x03 \x01(\bR\n" +
-	"isCanceled\"\xa9\x02\n" +
+	"isCanceled\x12#\n" +
+	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xa9\x02\n" +
 	"\x0eBackupTaskSpec\x126\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.handoffdb.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x05probe\x18\x02 \x01(\bH\x00R\x05probe\x12-\n" +
@@ -1571,13 +1591,14 @@ const file_archive_proto_rawDesc = "" +
 	"\tRangeCopy\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\xe2\x01\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\x87\x02\n" +
 	"\x0fBackupTaskState\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.handoffdb.BackupTaskPhaseR\x05phase\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12*\n" +
 	"\x03log\x18\x03 \x01(\v2\x18.handoffdb.ShardProgressR\x03log\x12'\n" +
 	"\x04base\x18\x04 \x01(\v2\x13.handoffdb.BaseCopyR\x04base\x122\n" +
-	"\arestore\x18\x05 \x01(\v2\x18.handoffdb.RestoreTotalsR\arestore\"\x9c\x01\n" +
+	"\arestore\x18\x05 \x01(\v2\x18.handoffdb.RestoreTotalsR\arestore\x12#\n" +
+	"\rmax_timestamp\x18\x06 \x01(\x03R\fmaxTimestamp\"\x9c\x01\n" +
 	"\rRestoreTotals\x12'\n" +
 	"\x0fprocessed_bytes\x18\x01 \x01(\x03R\x0eprocessedBytes\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x03R\browCount\x12\x1b\n" +

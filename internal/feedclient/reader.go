@@ -77,6 +77,9 @@ func NewReader(ctx context.Context, config Config) (*Reader, error) {
 	return r, err
 }
 
+// AdvanceClocks makes the next polls advance the partitions to timestamp, which a partition outside the range has reached.
+func (r *Reader) AdvanceClocks(timestamp int64) { r.maxClock = max(r.maxClock, timestamp) }
+
 // IsDone reports whether Until is resolved.
 func (r *Reader) IsDone() bool { return r.resolvedTimestamp >= r.Until }
 

@@ -36,7 +36,10 @@ func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *arch
 	for span := (&api.LogSpan{GenerationId: task.Generation.Id, Shard: task.Shard, After: task.Timestamp}); err == nil; span.After = span.Until {
 		var progress *api.ShardProgress
 		if progress, err = writeLogObject(ctx, reader, destination, span); err == nil {
-			report(func(state *api.BackupTaskState) { state.Log = progress })
+			report(func(state *api.BackupTaskState) {
+				state.Log = progress
+				reader.AdvanceClocks(state.MaxTimestamp)
+			})
 		}
 	}
 	if errors.Is(err, feedclient.ErrExpired) || errors.Is(err, feedclient.ErrInterrupted) || errors.Is(err, feedclient.ErrNotFound) {

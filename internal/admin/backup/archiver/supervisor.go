@@ -32,6 +32,8 @@ type supervisor struct {
 
 	mutex  sync.Mutex
 	shards []*api.ShardProgress
+	// maxTimestamp is the highest that a shard has reported.
+	maxTimestamp int64
 	// interruption is set once the feed has lost changes.
 	interruption error
 }
@@ -97,8 +99,12 @@ func (s *supervisor) runLogTask(shard uint32) {
 			s.updateShard(shard, func(progress *api.ShardProgress) { task.Timestamp = progress.Timestamp })
 			return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Log{Log: task}}
 		},
+		PreparePoll: func(poll *api.BackupTask) {
+			s.updateShard(shard, func(*api.ShardProgress) { poll.MaxTimestamp = s.maxTimestamp })
+		},
 		HandleState: func(state *api.BackupTaskState) {
 			s.updateShard(shard, func(progress *api.ShardProgress) {
+				s.maxTimestamp = max(s.maxTimestamp, state.Log.GetTimestamp())
 				if state.Log.GetTimestamp() >= progress.Timestamp {
 					progress.Timestamp, progress.CompleteTime, progress.LogError = state.Log.GetTimestamp(), state.Log.GetCompleteTime(), ""
 				}

@@ -33,6 +33,8 @@ type Task struct {
 	Index int
 	// NewSpec is called for each attempt, and continues from the reported progress.
 	NewSpec func() *api.BackupTaskSpec
+	// PreparePoll, if not nil, adds to each poll.
+	PreparePoll func(*api.BackupTask)
 	// HandleState, if not nil, gets the result of each poll.
 	HandleState func(*api.BackupTaskState)
 	// HandleFailure decides whether to make another attempt, unless the error is a RefusalError.
@@ -117,6 +119,9 @@ var ErrSuspended = errors.New("another node continues the task")
 func (d *Dispatcher) RunOnNode(ctx context.Context, nodeID uint64, task Task) error {
 	request := &api.BackupTask{Id: task.ID, Spec: task.NewSpec()}
 	for interval := minPollInterval; ; interval = min(interval*5/4, maxPollInterval) {
+		if task.PreparePoll != nil {
+			task.PreparePoll(request)
+		}
 		state, err := d.callNode(ctx, nodeID, request)
 		if err == nil {
 			err = d.handleState(nodeID, task, state)

@@ -62,6 +62,7 @@ func (h *Host) HandleRequest(request *api.BackupTask) *api.BackupTaskState {
 		h.removeTask(request.Id, current)
 	case current != nil:
 		current.idleTimer.Reset(current.idleTimeout)
+		current.state.MaxTimestamp = request.MaxTimestamp
 		return proto.CloneOf(current.state)
 	case request.GetSpec() != nil:
 		return proto.CloneOf(h.startTask(request.Id, request.Spec).state)

@@ -87,3 +87,25 @@ func TestUnsafeRecoveryInterruptsFeed(t *testing.T) {
 		s.Require(restarted.TransactionCount == 1, "the new feed has %d transactions, expected 1", restarted.TransactionCount)
 	})
 }
+
+func TestFullDiskExpiresStalledFeedReaderWithoutGap(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 2, func(s *sim.Script) {
+		createFeed(s, client.FeedConfig{})
+		for range 4 {
+			s.PutValue(sim.FirstKey, strings.Repeat("x", 512<<10))
+		}
+		var current feedcheck.Mirror
+		s.SleepFor(time.Second)
+		requireFeedError(s, &current, nil)
+		s.SetDisksFull(true, true, 1, 2, 3)
+		s.SleepFor(30 * time.Second)
+		s.SetDisksFull(false, true, 1, 2, 3)
+		s.SleepFor(5 * time.Second)
+		s.PutValue(sim.FirstKey, "last")
+		s.SleepFor(time.Second)
+		requireFeedError(s, &feedcheck.Mirror{}, client.ErrFeedExpired)
+		requireFeedError(s, &current, nil)
+		s.Require(current.TransactionCount == 5, "the feed has %d transactions, expected 5", current.TransactionCount)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/feedclient"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -50,5 +51,29 @@ func TestClientDoesNotSpreadWrongClock(t *testing.T) {
 		s.RequireSuccess("commit", txn.Commit(s.NewContext(), client.Put(sim.SecondKey, nil)))
 		lead := time.Duration(txn.GetCommitTimestamp() - s.Control.GetWallTime())
 		s.Require(lead < time.Minute, "the commit's timestamp is %v ahead", lead)
+	})
+}
+
+// A shard of an archive must follow the clocks of the others, or a restore would lack their commits.
+func TestReaderAdvancesItsRangeToClockOfAnotherPartition(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		createFeed(s, client.FeedConfig{})
+		separateLeaders(s, time.Hour)
+		txn := s.Store.Begin()
+		s.RequireSuccess("commit", txn.Commit(s.NewContext(), client.Put(sim.FirstKey, nil)))
+
+		ctx, cluster := s.NewContext(), s.Control.ConnectAdmin()
+		feed, err := feedclient.GetFeed(ctx, cluster.GetRouter(), "all")
+		s.RequireSuccess("get the feed", err)
+		reader, err := feedclient.NewReader(ctx, feedclient.Config{
+			Platform: cluster.GetPlatform(), Router: cluster.GetRouter(), Feed: feed, Start: sim.SecondKey,
+			After: feed.StartTimestamp, Until: txn.GetCommitTimestamp(), BufferBytes: client.DefaultFeedBufferBytes,
+		})
+		s.RequireSuccess("create a reader", err)
+		for reader.AdvanceClocks(txn.GetCommitTimestamp()); !reader.IsDone(); {
+			_, err := reader.ReadEvent(ctx)
+			s.RequireSuccess("read up to the commit", err)
+		}
 	})
 }
