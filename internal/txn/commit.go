@@ -275,7 +275,7 @@ func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
 			return
 		}
-		m.logOutcome(c, outcome)
+		m.logCommittedOutcome(c, outcome)
 	}
 	call.Respond(&api.Response{})
 }

@@ -97,8 +97,9 @@
 //
 //   - A commit that would read more than a step, for undo records or to resolve intents, proposes its puts
 //     and deletes as a spill directly before its record. A prepare is measured as if a snapshot were open.
-//   - Of a commit with more than 4,096 operations, the leader combines, locks or evaluates that many per
+//   - Of a commit with more than 1,024 operations, the leader combines, locks or evaluates that many per
 //     turn. A loop's oldest such commit gets its turns and row loads first. Its entry is applied in one.
+//   - The leaders of a loop log the outcomes of large commits one after another, 10 µs per write apart.
 //   - Background jobs load the rows of more than four Adds, beyond a step, before the commit takes its locks.
 //   - Conditions, and lock tests against intents, get one step per turn. A scan or a batched read ends its
 //     page after a step.

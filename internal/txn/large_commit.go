@@ -15,7 +15,7 @@ import (
 // It therefore reserves each Add when it evaluates it, and later Adds respect that reservation.
 
 // operationBytes is the share of a step that combining, locking or evaluating one operation takes.
-const operationBytes = 1 << 10
+const operationBytes = 4 << 10
 
 // largeCommit is the progress of the call of an open transaction.
 //
@@ -90,10 +90,11 @@ func (m *Manager) runStep(c *transaction, index *int, count int, visit func(inde
 }
 
 // scheduleStep gives a turn to the oldest large commit of the loop. In turn with the others, each
-// would hold its locks and memory for as long as all of them take together.
+// would hold its locks and memory for as long as all of them take together. Steps are bulk work,
+// since they would leave the first requests of payments a sixteenth of the loop.
 func (m *Manager) scheduleStep(c *transaction) {
 	m.pendingSteps.addWork(c, m.newRepetition(c))
-	m.Loop.Schedule(eventloop.ClassStarted, func() { m.pendingSteps.takeOldest()() })
+	m.Loop.Schedule(eventloop.ClassBulk, func() { m.pendingSteps.takeOldest()() })
 }
 
 func (m *Manager) combineInSteps(c *transaction, commit *api.Commit) bool {

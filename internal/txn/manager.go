@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
@@ -40,6 +42,8 @@ type Resources struct {
 	// of reads for each of pendingLoads.
 	pendingSteps ageQueue[func()]
 	pendingLoads ageQueue[service.BackgroundRead]
+	// nextOutcomeTime is when the next paced outcome may be logged.
+	nextOutcomeTime time.Duration
 	// busyManagers holds the open Managers that have transactions.
 	busyManagers indexset.Set[*Manager]
 }

@@ -1,7 +1,7 @@
 package txn
 
 import (
-	"google.golang.org/protobuf/proto"
+	"bytes"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -94,7 +94,8 @@ func isSameCommit(first, second *api.Commit) bool {
 			Conditions: commit.Conditions, Mutations: commit.Mutations, ReadOnly: commit.ReadOnly, Digest: commit.Digest,
 		}
 	}
-	return first != nil && second != nil && proto.Equal(getContent(first), getContent(second))
+	// For a large commit, this takes a fraction of the time of proto.Equal.
+	return first != nil && second != nil && bytes.Equal(api.MustMarshal(getContent(first)), api.MustMarshal(getContent(second)))
 }
 
 // hasStatementUnknownTo reports whether c has received a detached statement that the token behind

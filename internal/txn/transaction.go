@@ -61,6 +61,8 @@ type transaction struct {
 	state state
 	// isCommitted is set once a committed outcome is proposed for the prepare record.
 	isCommitted bool
+	// isOutcomeScheduled is set once logCommittedOutcome has delayed the outcome.
+	isOutcomeScheduled bool
 	// isInherited is set from the import of the transaction until ClaimInheritedContext.
 	isInherited bool
 	// isSpilling suspends call until the buffered writes have become intents.
