@@ -23,8 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RenewLease states which transactions a session still drives. The response has the routes of
-// those partition_ids whose descriptors have changed.
+// RenewLease states which transactions a session still drives. It gets a response only if it is
+// refused, or with the routes of those partition_ids whose descriptors have changed.
 type RenewLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and known only to the client and the nodes. A connection renews one session.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // beginPayment returns a transaction that has read "a" and "x", and buffered a write of each.
@@ -259,7 +258,7 @@ func TestPendingCommitIsRenewedWithoutIdleExpiry(t *testing.T) {
 			switch {
 			case request.GetLocate() != nil:
 				return &api.Response{}
-			case request.GetCommit().GetHeader().GetSessionId() != 0 && time.Since(startTime) > txnclient.RenewalInterval:
+			case request.GetCommit().GetHeader().GetSessionId() != 0 && time.Since(startTime) > api.LeaseTimeout/2:
 				return newCommitted(9)
 			}
 			return nil

@@ -115,7 +115,7 @@ func TestRenewalsNameOpenTransactionsWithIdleExpiry(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		transactions := []*Txn{s.beginPayment(), s.beginPayment(WithoutIdleExpiry()), s.beginPayment()}
 		s.SetFallback(func(string, *api.Request) *api.Response { return &api.Response{} })
-		time.Sleep(txnclient.RenewalInterval + time.Millisecond)
+		time.Sleep(api.LeaseTimeout/2 + time.Millisecond)
 		if renewals := s.TakeRenewals(); len(renewals) != 3 || !slices.Equal(renewals[0].RangeBounds, []uint64{1, 2}) {
 			s.Errorf("renewals are %v, expected one of the numbers 1 and 2 for each replica", renewals)
 		}

@@ -3,12 +3,18 @@ package node
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 )
+
+// MaxBacklog is the result of GetBacklog above which client readers
+// pause: some tens of milliseconds of work. Peers are never paused, since
+// their messages complete the work that was already admitted.
+const MaxBacklog = 4096
 
 // maxChangedRouteCount bounds the response to a renewal. The next ones get the other routes.
 const maxChangedRouteCount = 32
 
-// renewLease answers with the changed routes, from which the client learns where else to renew.
+// renewLease returns the changed routes, from which the client learns where else to renew, or nil.
 func (n *Node) renewLease(request *api.RenewLease, client env.Sender) *api.Response {
 	if err := request.Validate(); err != nil {
 		return api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err)
@@ -26,7 +32,12 @@ func (n *Node) renewLease(request *api.RenewLease, client env.Sender) *api.Respo
 		}
 	}
 	if len(changed.Routes) == 0 {
-		return &api.Response{}
+		return nil
 	}
 	return &api.Response{Routes: changed}
+}
+
+// tickLeases slows the leases while renewals may be waiting in the sockets of paused or slow readers.
+func (n *Node) tickLeases(progress liveness.Progress) {
+	n.leases.Tick(n.loop.Now(), n.GetBacklog() > MaxBacklog/2 || progress.QueueDelay > liveness.PingInterval)
 }

@@ -223,11 +223,12 @@ func (n *Node) tick() {
 		return
 	}
 	n.loop.After(liveness.PingInterval, n.tick)
-	n.leases.Tick(n.loop.Now())
 	n.updateMonitoredPeers()
 	n.detector.Self.DiskState, n.detector.Self.IsDraining = n.Runtime.GetDiskState(), n.isDrained || n.isStopping
 	n.detector.SampleCPU(n.Runtime.GetCPUUsage, n.loop.Now())
-	n.detector.Tick(n.replicas.SampleProgress(), n.loop.Now())
+	progress := n.replicas.SampleProgress()
+	n.tickLeases(progress)
+	n.detector.Tick(progress, n.loop.Now())
 	n.publishView()
 	for _, deadline := range n.detector.ListSilenceDeadlines() {
 		n.loop.After(deadline-n.loop.Now(), n.expireSilentPeers)

@@ -39,7 +39,9 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 		}
 		respond(&api.Response{Routes: n.getRoutes(body.GetRoutes), ExpiryBound: n.getExpiryBound()})
 	case *api.Request_RenewLease:
-		respond(n.renewLease(body.RenewLease, client))
+		if response := n.renewLease(body.RenewLease, client); response != nil {
+			respond(response)
+		}
 	case *api.Request_GetNodeStatus:
 		respond := n.addLoads(body.GetNodeStatus, selectStatusPage(body.GetNodeStatus.GetMinPartitionId(), respond))
 		if body.GetNodeStatus.GetLoadOnly() {

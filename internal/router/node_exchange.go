@@ -13,33 +13,20 @@ type NodeRequest struct {
 	Request *api.Request
 }
 
-// ExchangeWithNodes sends each of requests once, in parallel, and merges the responses into the cache. It
-// returns those that have had neither a response nor a failure within timeout.
-func (r *Router) ExchangeWithNodes(ctx context.Context, requests []NodeRequest, timeout time.Duration) (unanswered []NodeRequest) {
+// ExchangeWithNodes sends each of requests once, and merges the responses into the cache until deadline.
+func (r *Router) ExchangeWithNodes(ctx context.Context, requests []NodeRequest, deadline time.Duration) {
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
-	isPending, pendingCount := make([]bool, len(requests)), 0
-	for index, request := range requests {
+	for _, request := range requests {
 		if address := r.cache.getAddress(request.NodeID); address != "" {
-			mailbox.Send(address, uint64(index), request.Request)
-			isPending[index], pendingCount = true, pendingCount+1
+			mailbox.Send(address, 0, request.Request)
 		}
 	}
-	for deadline := r.platform.GetMonotonicTime() + timeout; pendingCount > 0; pendingCount-- {
-		delivery, ok := mailbox.Receive(ctx, max(deadline-r.platform.GetMonotonicTime(), 0))
-		if !ok {
-			break
-		}
-		if isPending[delivery.Tag] = false; delivery.Response != nil {
+	for now := r.platform.GetMonotonicTime(); now < deadline && ctx.Err() == nil; now = r.platform.GetMonotonicTime() {
+		if delivery, _ := mailbox.Receive(ctx, deadline-now); delivery.Response != nil {
 			r.observeResponse(delivery.Response)
 		}
 	}
-	for index, request := range requests {
-		if isPending[index] {
-			unanswered = append(unanswered, request)
-		}
-	}
-	return unanswered
 }
 
 // SendOneWayToNode sends request without a response, if the node's address is known.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/node"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/security"
@@ -19,11 +20,6 @@ import (
 )
 
 const (
-	// maxBacklog is the number of queued callbacks above which client readers
-	// pause at a request for a loop with more than its share: some tens of milliseconds of work.
-	// Peers are never paused, since
-	// their messages complete the work that was already admitted.
-	maxBacklog = 4096
 	// maxUnreadResponseBytes and maxDeferredCount pause the reader of a client that is slow
 	// to take its responses. They are divided by pressureDivisor while the node's quota is full.
 	maxUnreadResponseBytes = 4 * connectionResponseBytes
@@ -134,13 +130,13 @@ func (c *clientSession) waitForCapacity(request *api.Request) {
 		time.Sleep(pausePollInterval)
 	}
 	s := c.server
-	if request.GetRenewLease() != nil || s.node.EstimateBacklog(request.PartitionId) <= maxBacklog || s.node.GetBacklog() <= maxBacklog {
+	if request.GetRenewLease() != nil || s.node.EstimateBacklog(request.PartitionId) <= node.MaxBacklog || s.node.GetBacklog() <= node.MaxBacklog {
 		return
 	}
 	c.LeaveLoop()
 	s.backlogMutex.Lock()
 	defer s.backlogMutex.Unlock()
-	for s.node.GetBacklog() > maxBacklog {
+	for s.node.GetBacklog() > node.MaxBacklog {
 		time.Sleep(pausePollInterval)
 	}
 }

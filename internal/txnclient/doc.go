@@ -6,10 +6,10 @@
 //
 // # Renewals
 //
-// Every 500 ms, a Session renews its lease on each node with a replica of a partition that a transaction
-// has used for 250 ms or more; see package lease. The response has the routes that have changed, which
+// While a transaction is older than 750 ms, a Session renews its lease every 500 ms on each node with a
+// replica of its partitions; see package lease. A node answers only with routes that have changed, which
 // reveals splits and moves. A renewal uses a connection of its own if the client has many open
-// transactions, or if the ordinary one does not answer within 250 ms. With thousands of runnable
+// transactions or a large request in transit. With thousands of runnable
 // goroutines, the Session's task can be seconds late, so the next request sends an overdue renewal.
 //
 // # Releases

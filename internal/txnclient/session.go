@@ -13,8 +13,10 @@ import (
 const (
 	// RenewalInterval lets a renewal be a second late before the lease is lost.
 	RenewalInterval = api.LeaseTimeout / 3
-	// minRenewalAge exempts short transactions from renewal. It is also the timeout of a renewal.
-	minRenewalAge = RenewalInterval / 2
+	// firstRenewalAge exceeds a failover, which would otherwise make all clients renew.
+	firstRenewalAge = api.LeaseTimeout / 2
+	// minRenewalAge exempts the transactions for which the next round is early enough.
+	minRenewalAge = firstRenewalAge - RenewalInterval
 	// busyRegistrationCount is the number from which the client's own requests may delay a renewal.
 	busyRegistrationCount = 32
 )
@@ -101,10 +103,16 @@ func (r *Registration) EndRenewals() { r.hasEnded.Store(true) }
 
 func (s *Session) runRounds() {
 	clock := s.cluster.Platform
-	for roundTime := clock.GetMonotonicTime(); clock.Sleep(s.cluster.Background, max(roundTime+RenewalInterval-clock.GetMonotonicTime(), 0)) == nil; {
-		roundTime = clock.GetMonotonicTime()
-		if s.updateRegistrations(roundTime); len(s.registrations) > 0 {
-			s.renewLeases(roundTime)
+	for wakeTime := clock.GetMonotonicTime() + firstRenewalAge; clock.Sleep(s.cluster.Background, max(wakeTime-clock.GetMonotonicTime(), 0)) == nil; {
+		now := clock.GetMonotonicTime()
+		if s.updateRegistrations(now); len(s.registrations) > 0 {
+			oldest := slices.MinFunc(s.registrations, func(a, b *Registration) int { return cmp.Compare(a.startTime, b.startTime) })
+			if wakeTime = oldest.startTime + firstRenewalAge; now >= wakeTime {
+				wakeTime = now + RenewalInterval
+				s.renewLeases(now)
+			} else {
+				s.congestedRound.Store(nil)
+			}
 			continue
 		}
 		s.congestedRound.Store(nil)
@@ -131,11 +139,9 @@ func (s *Session) updateRegistrations(now time.Duration) {
 	slices.SortFunc(s.registrations, func(a, b *Registration) int { return cmp.Compare(a.number, b.number) })
 }
 
-// renewLeases opens a dedicated connection only if the ordinary one is busy or silent. Otherwise each
-// failover would make all clients dial the remaining nodes.
+// renewLeases awaits changed routes until the next round.
 func (s *Session) renewLeases(now time.Duration) {
-	c, isBusy := s.cluster, len(s.registrations) >= busyRegistrationCount
-	renewals := s.buildRenewals(now, isBusy)
+	renewals := s.buildRenewals(now)
 	var congested *round
 	if len(s.registrations) >= api.MaxLeaseRanges {
 		congested = &round{startTime: now, minNumber: s.registrations[0].number}
@@ -144,24 +150,13 @@ func (s *Session) renewLeases(now time.Duration) {
 		}
 	}
 	s.congestedRound.Store(congested)
-	unanswered := c.Router.ExchangeWithNodes(c.Background, renewals, minRenewalAge)
-	if isBusy || len(unanswered) == 0 {
-		return
-	}
-	s.updateRegistrations(now)
-	repetitions := slices.DeleteFunc(s.buildRenewals(now, true), func(renewal router.NodeRequest) bool {
-		return !slices.ContainsFunc(unanswered, func(first router.NodeRequest) bool { return first.NodeID == renewal.NodeID })
-	})
-	c.Router.ExchangeWithNodes(c.Background, repetitions, minRenewalAge)
+	s.cluster.Router.ExchangeWithNodes(s.cluster.Background, renewals, now+RenewalInterval)
 }
 
 // buildRenewals returns one for each node with a replica of a partition on which a transaction is due.
-func (s *Session) buildRenewals(now time.Duration, usesDedicatedConnection bool) (renewals []router.NodeRequest) {
+func (s *Session) buildRenewals(now time.Duration) (renewals []router.NodeRequest) {
 	partitions := s.listDuePartitions(now)
-	if len(partitions) == 0 {
-		return nil
-	}
-	sequence := s.sequence.Add(1)
+	sequence, isBusy := s.sequence.Add(1), len(s.registrations) >= busyRegistrationCount
 	rangeBounds, renewalsByNode := encodeRanges(s.registrations), map[uint64]*api.RenewLease{}
 	for index := range partitions {
 		// The rotation lets each partition's route be checked in some round.
@@ -169,7 +164,7 @@ func (s *Session) buildRenewals(now time.Duration, usesDedicatedConnection bool)
 		for _, nodeID := range partition.ListReplicas() {
 			renewal := renewalsByNode[nodeID]
 			if renewal == nil {
-				renewal = &api.RenewLease{SessionId: s.id, Sequence: sequence, RangeBounds: rangeBounds, UsesDedicatedConnection: usesDedicatedConnection}
+				renewal = &api.RenewLease{SessionId: s.id, Sequence: sequence, RangeBounds: rangeBounds, UsesDedicatedConnection: isBusy}
 				renewalsByNode[nodeID] = renewal
 				renewals = append(renewals, router.NodeRequest{NodeID: nodeID, Request: &api.Request{Body: &api.Request_RenewLease{RenewLease: renewal}}})
 			}

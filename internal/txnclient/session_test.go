@@ -42,22 +42,20 @@ func TestShortTransactionsCauseNoRenewal(t *testing.T) {
 	runSession(t, func(t *testing.T, script *platformtest.Script, session *Session, span *api.Descriptor) {
 		for range 100 {
 			entry := session.RegisterTransaction(session.AllocateNumber(), span, time.Hour)
-			time.Sleep(minRenewalAge - time.Millisecond)
+			time.Sleep(firstRenewalAge - time.Millisecond)
 			entry.EndRenewals()
 		}
-		time.Sleep(2 * RenewalInterval)
+		time.Sleep(firstRenewalAge + time.Millisecond)
 		require.Empty(t, script.TakeRenewals())
 		require.True(t, session.IsIdle())
 	})
 }
 
-func TestDedicatedConnectionIsOnlyForSilentNodeOrBusyClient(t *testing.T) {
+func TestDedicatedConnectionIsOnlyForBusyClient(t *testing.T) {
 	runSession(t, func(t *testing.T, script *platformtest.Script, session *Session, span *api.Descriptor) {
 		session.RegisterTransaction(session.AllocateNumber(), span, time.Minute)
-		time.Sleep(RenewalInterval - time.Millisecond)
+		time.Sleep(firstRenewalAge - time.Millisecond)
 		require.Equal(t, []string{"n1", "n2", "n3"}, takeRound(script))
-		script.SetRenewalDelays(map[string]time.Duration{"n2:1": time.Second})
-		require.Equal(t, []string{"n1", "n2", "n3", "n2+"}, takeRound(script))
 		for range busyRegistrationCount {
 			session.RegisterTransaction(session.AllocateNumber(), span, time.Minute)
 		}
@@ -81,7 +79,7 @@ func TestRenewalReachesNodesOfAllChildren(t *testing.T) {
 		_, err := session.cluster.Router.Call(t.Context(), router.NewLocateRequest(1), 0)
 		require.NoError(t, err)
 		session.RegisterTransaction(session.AllocateNumber(), span, time.Hour)
-		time.Sleep(RenewalInterval + time.Millisecond)
+		time.Sleep(firstRenewalAge + time.Millisecond)
 		require.Equal(t, []string{"n1", "n2", "n3", "n4", "n5", "n6"}, slices.Sorted(slices.Values(takeRound(script))))
 	})
 }

@@ -39,7 +39,7 @@ var mailboxPool = sync.Pool{New: func() any {
 }}
 
 func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
-	connection := m.network.getConnection(newConnectionKey(address, request))
+	connection := m.network.selectConnection(address, request)
 	if m.replaceQueuedRequest(connection, tag, request) {
 		return
 	}

@@ -51,10 +51,6 @@ type connectionKey struct {
 	isDedicated bool
 }
 
-func newConnectionKey(address string, request *api.Request) connectionKey {
-	return connectionKey{address, request.GetRenewLease().GetUsesDedicatedConnection()}
-}
-
 func newNetwork(tlsConfig *tls.Config) *network {
 	n := &network{tlsConfig: tlsConfig, pin: NewClusterPin(""), connections: map[connectionKey]*connection{}}
 	n.dialContext, n.cancelDials = context.WithCancel(context.Background())
@@ -68,7 +64,23 @@ func (n *network) NewMailbox() Mailbox {
 }
 
 func (n *network) SendOneWay(address string, request *api.Request) {
-	_ = n.getConnection(newConnectionKey(address, request)).send(request, recipient{}) // One-way requests may be lost.
+	_ = n.selectConnection(address, request).send(request, recipient{}) // One-way requests may be lost.
+}
+
+// selectConnection moves a renewal to a connection of its own if other requests could delay it.
+func (n *network) selectConnection(address string, request *api.Request) *connection {
+	renewal := request.GetRenewLease()
+	if renewal != nil && !renewal.UsesDedicatedConnection {
+		renewal.UsesDedicatedConnection = n.getConnection(connectionKey{address: address}).isBusy()
+	}
+	return n.getConnection(connectionKey{address, renewal.GetUsesDedicatedConnection()})
+}
+
+// isBusy reports whether c has many unanswered requests, or a large one that the node may not have read.
+func (c *connection) isBusy() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.pending) >= busyPendingCount || c.largestUnreadBytes > 0
 }
 
 // getConnection returns a connection that may still be dialing, or have failed.

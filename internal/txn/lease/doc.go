@@ -1,6 +1,6 @@
 // Package lease tells a node's leaders whether the client of a transaction is slow or gone.
 //
-// Each Go client is a session, and numbers its transactions. While some of them last longer than usual,
+// Each Go client is a session, and numbers its transactions. While one of them is older than 750 ms,
 // it sends each replica's node of their partitions one api.RenewLease per 500 ms, which lists the numbers
 // that it still drives. The connection's reader stores that in the node's Table, without an event loop, a
 // memory reservation or a pause for the node's backlog. Package txnclient has the client's half.
@@ -22,8 +22,8 @@
 // A lease decides no outcome. A transaction whose record is proposed is never aborted for its silence;
 // package resolver forces its outcome through the coordinator. A renewal creates no context.
 //
-// Silence is measured on the Table's clock, which stops while the node does not run, so the node's own
-// pause never counts against a client.
+// Silence is measured on the Table's clock, which stops while the node does not run. While the node is
+// behind with its input, that clock runs at a quarter of its speed, since a renewal may be in a socket.
 //
 // model/session_lease.pml checks these rules.
 package lease

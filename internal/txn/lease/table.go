@@ -10,8 +10,8 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// maxTickGap is how far the clock runs past the last Tick. It exceeds the interval of the ticks.
-const maxTickGap = 200 * time.Millisecond
+// These bound how far the clock runs past a Tick: twice the interval of the ticks, and a quarter of it.
+const maxTickGap, maxBackloggedTickGap = 200 * time.Millisecond, 25 * time.Millisecond
 
 // Key identifies a transaction in the renewals of its session. It is zero for one without a session.
 type Key struct{ SessionID, Number uint64 }
@@ -49,11 +49,15 @@ func (t *Table) GetTime(now time.Duration) time.Duration {
 	return now
 }
 
-// Tick lets the clock run on, and forgets the expired leases. Its calls must not overlap.
-func (t *Table) Tick(now time.Duration) {
-	tickTime := t.GetTime(now)
+// Tick lets the clock run on, and forgets the expired leases. isBacklogged means that the node is behind
+// with its input. The calls must not overlap.
+func (t *Table) Tick(now time.Duration, isBacklogged bool) {
+	tickTime, maxGap := t.GetTime(now), maxTickGap
+	if isBacklogged {
+		maxGap = maxBackloggedTickGap
+	}
 	t.pauseDuration.Store(int64(now - tickTime))
-	t.maxTime.Store(int64(tickTime + maxTickGap))
+	t.maxTime.Store(int64(tickTime + maxGap))
 	if tickTime-t.sweepTime < api.LeaseTimeout {
 		return
 	}

@@ -59,8 +59,6 @@ type Script struct {
 	// routeRequestCount counts the GetRoutes requests.
 	routeRequestCount int
 	renewals          []Renewal
-	// renewalDelays holds the delays of their responses, by address.
-	renewalDelays map[string]time.Duration
 	// fallback, if set, answers the requests after the last step.
 	fallback func(text string, request *api.Request) *api.Response
 }
@@ -129,13 +127,6 @@ func (s *Script) TakeRenewals() (renewals []Renewal) {
 	return renewals
 }
 
-// SetRenewalDelays delays the responses to renewals, by address.
-func (s *Script) SetRenewalDelays(delays map[string]time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.renewalDelays = delays
-}
-
 func (s *Script) GetMonotonicTime() time.Duration { return time.Since(s.startTime) }
 
 func (s *Script) GetRandom() uint64 { return 0 }
@@ -163,7 +154,7 @@ func (s *Script) takeStep(address string, request *api.Request) Step {
 	}
 	if renewal := request.GetRenewLease(); renewal != nil {
 		s.renewals = append(s.renewals, Renewal{address, renewal})
-		return Step{Response: &api.Response{}, Delay: s.renewalDelays[address]}
+		return Step{}
 	}
 	text := strings.TrimSuffix(address, ":1") + " " + formatRequest(request)
 	switch {
