@@ -28,7 +28,8 @@ func TestExecutingCommitIsAbortedOnlyForConflictOrClient(t *testing.T) {
 			}{{true, false, prepared}, {true, true, aborted}, {false, false, aborted}} {
 				f := newStepFixture(t)
 				txn := f.begin()
-				commit := txn.submitCommit([]uint64{1, 2}, newIncrements()...)
+				// Loading a row takes less of a step than an operation does.
+				commit := txn.submitCommit([]uint64{1, 2}, listRowMutations(api.MutationKind_MUTATION_KIND_ADD, 4*incrementCount)...)
 				f.runTurnsUntil(func() bool { return isInPhase(txn.getTransaction()) })
 				f.Now += service.AbandonedDelay / 10
 				status := &api.Status{TransactionId: txn.header.Id, Settle: true, Prepared: testCase.isPrepared, Conflict: testCase.isConflict}

@@ -22,7 +22,7 @@ func TestAddsIgnoreIntentBacklogOfOtherKeys(t *testing.T) {
 	for index := range ownerCount {
 		f.addUnresolvedOwner(newPut(fmt.Sprint("a", index), "1"))
 	}
-	f.requireState(f.begin().commit(listRowMutations(api.MutationKind_MUTATION_KIND_ADD, addCount)...), committed)
+	f.requireState(f.waitForResponse(f.begin().commit(listRowMutations(api.MutationKind_MUTATION_KIND_ADD, addCount)...)), committed)
 }
 
 // starvedBulkReplica never runs bulk work.

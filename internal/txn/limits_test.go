@@ -290,7 +290,8 @@ func TestManyAddsWaitForIntentBacklog(t *testing.T) {
 		f.ApplyCommand(&logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:]}}})
 	}
 	call := f.begin().commit(listRowMutations(api.MutationKind_MUTATION_KIND_ADD, addCount)...)
-	if f.advanceTime(time.Second); f.engine.getCount > maxGetCount {
+	f.advanceTime(time.Second)
+	if f.waitForResponse(call); f.engine.getCount > maxGetCount {
 		t.Errorf("the commit has %d point reads, expected at most %d", f.engine.getCount, maxGetCount)
 	}
 	f.requireState(call, committed)

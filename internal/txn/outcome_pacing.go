@@ -30,6 +30,10 @@ func (m *Manager) logCommittedOutcome(c *transaction, outcome *api.Outcome) {
 	}
 	delay := max(m.nextOutcomeTime-now, 0)
 	c.isOutcomeScheduled, m.nextOutcomeTime = true, now+delay+time.Duration(writeCount)*pacedWriteInterval
+	if delay == 0 {
+		m.logOutcome(c, outcome)
+		return
+	}
 	m.Loop.After(delay, m.leader.SkipIfFrozen(func() {
 		if c.IsPrepared() {
 			m.logOutcome(c, outcome)
