@@ -12,7 +12,7 @@
 //  3. Drain. It serves started transactions, and parks new ones for up to Config.DrainWindow if
 //     any open one is that recent.
 //  4. Seal. It stops serving, logs the contexts that changed since their copy, and asks the target
-//     to campaign.
+//     to campaign. With five voters, it first waits until a third one has the seal.
 //  5. Take over. It redirects parked and waiting requests once the target is elected.
 //
 // The target serves after applying the first entry of its term. If the old leader wins instead, it

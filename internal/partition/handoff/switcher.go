@@ -361,11 +361,19 @@ func (s *Switcher) announceSeal() {
 	if s.config.Loop.Now()-attempt.phaseTime > timeout || !s.scheduler.view[attempt.targetID].IsReachable {
 		s.config.Metrics.Increment(metrics.SwitchesTimedOut)
 		s.source.CampaignFromTerm(s.replica.Log.Term + 1)
-	} else if !attempt.isAnnounced {
+	} else if !attempt.isAnnounced && s.isSealInEveryQuorum() {
 		attempt.isAnnounced = true
 		request := &peerpb.TakeOver{Term: s.replica.Log.Term, SealIndex: s.replica.Log.GetLastIndex()}
 		s.config.Send(attempt.targetID, env.ClassData, &peerpb.PeerMessage{PartitionId: s.getDescriptor().Id, Body: &peerpb.PeerMessage_TakeOver{TakeOver: request}})
 	}
+}
+
+// isSealInEveryQuorum reports whether no election can lose the handoff. The leader and the target suffice for
+// that among three or four voters. Among five, the target's campaign would make the others refuse the entries.
+func (s *Switcher) isSealInEveryQuorum() bool {
+	return !s.getDescriptor().HasQuorum(func(id uint64) bool {
+		return id != s.config.NodeID && id != s.attempt.targetID && s.getFollower(id).GetMatchIndex() < s.replica.Log.GetLastIndex()
+	})
 }
 
 // Tick repeats a lost TakeOver and checks the copy. AdvanceSwitch must follow.

@@ -49,6 +49,7 @@ var plantedScenarios = []struct {
 	{"TestChangedStatementSeeds", runChangedStatementSeed, plantedStatementBugs},
 	{"TestReceiptSeeds", runReceiptSeed, plantedReceiptBugs},
 	{"TestRegionOutageSeeds", runRegionOutageSeed, plantedRegionBugs},
+	{"TestDelayedSealSeeds", runDelayedSealSeed, plantedSealBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},

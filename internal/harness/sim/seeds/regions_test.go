@@ -11,8 +11,10 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 var cityZones = []string{"a/1", "a/2", "b/1", "b/2", "c/1"}
@@ -228,5 +230,79 @@ var plantedRegionBugs = []plantedBug{
 	{"a preference that ranks all regions equally", "cluster/preference/preference.go", []replacement{{
 		"r.directory.GetPolicy().RankZone(r.directory.GetNode(id).GetZone())",
 		"0",
+	}}},
+}
+
+// runEvacuationSeed drains region a with open transactions that cannot be rebuilt, while the
+// nodes are slow to process all messages but pings.
+func runEvacuationSeed(seed uint64, trace io.Writer) sim.Result {
+	const maxStall = 800 * time.Millisecond
+	config, keys := sim.NewConfigWithPartitions(20)
+	configureCities(&config, len(cityZones), api.MaxVoterCount)
+	return sim.RunScenario(seed, trace, func(cluster *sim.Cluster) {
+		cluster.StartNodes(config)
+		s := &sim.Script{Cluster: cluster, Store: cluster.Control.ConnectClient(cluster.GetClientConfig()), Admin: cluster.Control.ConnectAdmin()}
+		c := cities{cluster}
+		s.Network.GetDelay = getCityDelay
+		s.WaitUntil("the leaders are in region a", func() error { return c.checkLeaders(s.Admin, "a") })
+		var transactions []*client.Txn
+		for _, key := range keys {
+			txn := s.Store.Begin(client.WithoutRebuild(), client.WithTimeout(time.Minute))
+			_, _, err := txn.GetForUpdate(s.NewContext(), key)
+			s.RequireSuccess("lock", err)
+			transactions = append(transactions, txn)
+		}
+		for _, m := range s.Machines {
+			for range s.DrawInt(0, 3) {
+				s.Schedule(s.DrawDuration(0, maxStall>>s.DrawInt(0, 4)), func() {
+					stall := s.Network.AddFilter(true, func(p *sim.Packet) bool {
+						message, _ := p.Message.(*peerpb.PeerMessage)
+						return p.To == m.ID && message != nil && message.GetPing() == nil
+					})
+					s.Schedule(s.DrawDuration(0, maxStall), func() { s.Network.RemoveFilter(stall) })
+				})
+			}
+		}
+		s.RequireSuccess("drain region a", s.Admin.DrainNodes(s.NewContext(), c.listNodes("a")))
+		for index, txn := range transactions {
+			s.RequireSuccess("commit", txn.Commit(s.NewContext(), client.Put(keys[index], nil)))
+		}
+	})
+}
+
+func TestEvacuationSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runEvacuationSeed, max(*sim.SeedCount/30, 1), nil)
+}
+
+// runDelayedSealSeed lets the request for votes overtake the handoff on three voters, and then stalls the target.
+func runDelayedSealSeed(seed uint64, trace io.Writer) sim.Result {
+	return sim.RunScriptSeed(seed, trace, sim.NewFiveVoterConfig(), func(s *sim.Script) {
+		txn := s.Store.Begin(client.WithoutRebuild(), client.WithTimeout(time.Minute))
+		_, _, err := txn.GetForUpdate(s.NewContext(), sim.FirstKey)
+		s.RequireSuccess("lock", err)
+		entries := s.Network.AddFilter(true, func(p *sim.Packet) bool { return p.From == 1 && p.To > 2 && sim.GetEntryBytes(p) > 0 })
+		votes := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+			return message.PartitionId == 1 && p.From > 2 && p.To <= 2 && p.Class == env.ClassControl
+		})
+		transfer := s.StartTransfer(1, 2)
+		s.SleepFor(s.DrawDuration(20*time.Millisecond, 200*time.Millisecond))
+		s.Network.RemoveFilter(entries)
+		s.SleepFor(2 * time.Second)
+		s.Network.RemoveFilter(votes)
+		_ = s.WaitForTask("the transfer", transfer) // Another voter may have won.
+		s.RequireSuccess("commit", txn.Commit(s.NewContext(), client.Put(sim.FirstKey, nil)))
+	})
+}
+
+func TestDelayedSealSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runDelayedSealSeed, max(*sim.SeedCount/100, 2), nil)
+}
+
+var plantedSealBugs = []plantedBug{
+	{"a campaign before a third of five voters has the seal", "partition/handoff/switcher.go", []replacement{{
+		" && s.isSealInEveryQuorum()",
+		"",
 	}}},
 }
