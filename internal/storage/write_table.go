@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"iter"
 	"slices"
@@ -25,6 +26,8 @@ type writeTable struct {
 	writes []bufferedWrite
 	// slots is a hash table of indexes into writes, plus 1. At most half of them are used.
 	slots []uint32
+	// order is the memory of drainWrites.
+	order []uint64
 }
 
 // bufferedWrite locates a key and the value that follows it in writeTable.data.
@@ -82,11 +85,62 @@ func (t *writeTable) addWrite(key, value []byte, isDelete bool) {
 func (t *writeTable) drainWrites() iter.Seq[bufferedWrite] {
 	return func(yield func(bufferedWrite) bool) {
 		hardware.PrefetchBytes(t.data)
-		slices.SortFunc(t.writes, func(a, b bufferedWrite) int { return bytes.Compare(t.getKey(a), t.getKey(b)) })
-		slices.Values(t.writes)(yield)
+		t.order = t.order[:0]
+		for index := range t.writes {
+			t.order = append(t.order, uint64(index))
+		}
+		t.sortByKey(t.order, 0)
+		for _, element := range t.order {
+			if !yield(t.writes[uint32(element)]) {
+				break
+			}
+		}
 		clear(t.slots)
 		if t.data, t.writes = t.data[:0], t.writes[:0]; cap(t.data) > maxSpareWriteBytes {
 			*t = writeTable{}
 		}
+	}
+}
+
+// sortByKey sorts elements whose low halves are indexes into t.writes, and whose keys share the
+// first depth bytes. It puts four bytes of each key in the high half, and compares those numbers,
+// since most keys have long prefixes in common.
+func (t *writeTable) sortByKey(elements []uint64, depth int) {
+	const maxComparedCount = 4
+	getSuffix := func(element uint64) []byte { return t.getKey(t.writes[uint32(element)])[depth:] }
+	compareKeys := func(a, b uint64) int { return bytes.Compare(getSuffix(a), getSuffix(b)) }
+	if len(elements) <= maxComparedCount {
+		slices.SortFunc(elements, compareKeys)
+		return
+	}
+	prefix := getSuffix(elements[0])
+	for _, element := range elements[1:] {
+		if suffix := getSuffix(element); !bytes.HasPrefix(suffix, prefix) {
+			length := 0
+			for length < len(suffix) && suffix[length] == prefix[length] {
+				length++
+			}
+			prefix = prefix[:length]
+		}
+	}
+	depth += len(prefix)
+	for index, element := range elements {
+		var digits [4]byte
+		copy(digits[:], getSuffix(element))
+		elements[index] = uint64(binary.BigEndian.Uint32(digits[:]))<<32 | uint64(uint32(element))
+	}
+	slices.Sort(elements)
+	if elements[0]>>32 == elements[len(elements)-1]>>32 {
+		// A key ends where the others continue with zeros.
+		slices.SortFunc(elements, compareKeys)
+		return
+	}
+	for len(elements) > 0 {
+		count := 1
+		for count < len(elements) && elements[count]>>32 == elements[0]>>32 {
+			count++
+		}
+		t.sortByKey(elements[:count], depth)
+		elements = elements[count:]
 	}
 }

@@ -16,7 +16,7 @@ func TestWriteTableKeepsLastWriteOfEachKey(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		var table writeTable
-		keys := rapid.StringMatching("[a-c]{1,4}")
+		keys := rapid.StringMatching("(account/)?[\\x00a]{1,7}")
 		for range 3 {
 			expected := map[string]write{}
 			for _, key := range rapid.SliceOfN(keys, 0, 200).Draw(t, "keys") {
