@@ -31,9 +31,7 @@ type Table[T any] struct {
 func NewTable[T any]() *Table[T] {
 	const degree = 16
 	isLess := func(a, b *entry[T]) bool { return bytes.Compare(a.key, b.key) < 0 }
-	return &Table[T]{
-		thin: thinIndex[T]{positionsByHash: make(map[uint64]thinPosition)}, entries: btree.NewG(degree, isLess), queuedEntries: btree.NewG(degree, isLess),
-	}
+	return &Table[T]{entries: btree.NewG(degree, isLess), queuedEntries: btree.NewG(degree, isLess)}
 }
 
 // Acquire grants lock and reports true, or queues owner for it. A queued owner
@@ -250,7 +248,7 @@ func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T], record thinRec
 		held.mode = lock.Mode
 	case e != nil:
 		owner.addHold(e, lock.Mode)
-	case len(t.thin.positionsByHash) < maxThinCount:
+	case t.thin.positions.count < maxThinCount:
 		t.thin.add(owner, lock)
 	default:
 		owner.addHold(t.addEntry(lock.Key), lock.Mode)

@@ -201,7 +201,7 @@ func TestTableMatchesModel(t *testing.T) {
 			m.checkWaiters()
 		}
 		m.checkProgress()
-		if count := m.table.entries.Len() + len(m.table.thin.positionsByHash) + len(m.table.externals); count != 0 {
+		if count := m.table.entries.Len() + m.table.thin.positions.count + len(m.table.externals); count != 0 {
 			t.Fatalf("the table has %d entries without owners, expected 0", count)
 		}
 	})

@@ -58,7 +58,7 @@ type thinPosition struct{ slot, offset uint32 }
 
 // thinIndex finds the thin locks of a table.
 type thinIndex[T any] struct {
-	positionsByHash map[uint64]thinPosition
+	positions positionTable
 	// owners is nil at the freeSlots.
 	owners    []*Owner[T]
 	freeSlots []uint32
@@ -67,11 +67,11 @@ type thinIndex[T any] struct {
 // hashSeed is random so that no client can choose colliding keys. A collision only inflates a lock.
 var hashSeed = maphash.MakeSeed()
 
-func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
+func hashKey(key []byte) uint64 { return max(maphash.Bytes(hashSeed, key), 1) }
 
 // find returns the thin lock whose key has the hash of key. owner is nil without one.
 func (x *thinIndex[T]) find(key []byte) (owner *Owner[T], offset int) {
-	position, isFound := x.positionsByHash[hashKey(key)]
+	position, isFound := x.positions.getPosition(hashKey(key))
 	if !isFound {
 		return nil, 0
 	}
@@ -93,12 +93,12 @@ func (x *thinIndex[T]) add(owner *Owner[T], lock Lock) {
 		const typicalBytes = 192
 		held.records = make([]byte, 0, typicalBytes)
 	}
-	x.positionsByHash[hashKey(lock.Key)] = thinPosition{held.slot, uint32(len(held.records))}
+	x.positions.addPosition(hashKey(lock.Key), thinPosition{held.slot, uint32(len(held.records))})
 	held.records = append(binary.LittleEndian.AppendUint16(append(held.records, byte(lock.Mode)), uint16(len(lock.Key))), lock.Key...)
 }
 
 func (x *thinIndex[T]) remove(owner *Owner[T], record thinRecord) {
-	delete(x.positionsByHash, hashKey(record.getKey()))
+	x.positions.deletePosition(hashKey(record.getKey()))
 	record[0] = 0
 	if owner.thin.count--; owner.thin.count == 0 {
 		x.owners[owner.thin.slot], x.freeSlots = nil, append(x.freeSlots, owner.thin.slot)

@@ -16,6 +16,9 @@ import (
 // maxUnindexedWrites is the size up to which a linear search beats a map.
 const maxUnindexedWrites = 8
 
+// typicalWriteCount writes take one allocation.
+const typicalWriteCount = 4
+
 // Set holds the last buffered write of each key.
 type Set struct {
 	// Invariant: packed or writes is empty. Callers use List.
@@ -79,6 +82,9 @@ func (s *Set) Put(write *api.Mutation) {
 		s.byteCount -= GetWriteBytes(s.writes[index])
 		s.writes[index] = write
 		return
+	}
+	if s.writes == nil {
+		s.writes = make([]*api.Mutation, 0, typicalWriteCount)
 	}
 	s.writes = append(s.writes, write)
 	s.extendIndex()
