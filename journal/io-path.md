@@ -83,5 +83,7 @@ over after 10 ms, which is when the runtime would have noticed. On an idle log t
 - An idle node with 3,300 replicas took 2.5% of a core under `perf stat`, against a target of 2%. Half of that is waking threads, for pings, for the
   100 ms timers of `PaceRuntimeMonitor` and of Pebble's compaction scheduler, and for reading each thread's `schedstat`.
 - More loops divide the memory limit and the window to each peer.
-- The kernel destroys a process's asynchronous I/O context before it closes its sockets, which may delay the detection of a crash. This is unmeasured.
+- The kernel destroys a process's asynchronous I/O context before it closes its sockets, so peers notice `kill -9` later. `bench failover --faults kill` gave
+  61 to 107 ms, against 9 to 20 for 702112f and 10 to 23 (once 72) without the direct writer. That order also keeps the directory locked until the last write
+  has ended, so closing the descriptors earlier, from a thread with its own file table or a process that shares the memory, would be unsafe.
 - Every large response locks one `quota.Pool`. Small ones take no lock of it.
