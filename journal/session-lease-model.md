@@ -1,6 +1,8 @@
 # Session leases
 
-`model/session_lease.pml` specifies one lease per client session and node. The product does not implement it yet.
+`model/session_lease.pml` specifies one lease per client session and node. [The implementation](session-leases.md) differs in three ways. A transaction that a renewal omits is only silent since
+its last request, so renewals are ordered by a sequence number and need no highest one. Followers get renewals too. A
+backlogged node slows its clock instead of reading all renewals first.
 The search is exhaustive in 976,950 states while the coordinator moves, and 853,724 while the participant does.
 
 | Rule | Planted bug |
