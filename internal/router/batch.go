@@ -473,7 +473,7 @@ func (b *Batch) handleFailure(call *Call, err error) {
 			call.partition.outage.disconnectedID.Store(call.nodeID)
 		}
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_NOT_LEADER:
-		b.router.handleRedirect(call.nodeID, call.Request.PartitionId, now)
+		b.router.handleRedirect(call.nodeID, call.Request.PartitionId)
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_OVERLOADED && !responseErr.IsDiskFull:
 		b.confirmLeader(call, call.nodeID)
 		b.handleOverload(call, responseErr, now)

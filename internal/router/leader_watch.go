@@ -24,6 +24,8 @@ type leaderWatches struct {
 type leaderWatch struct {
 	endTime   time.Duration
 	isRunning bool
+	// redirectedID is the partition of the node's last redirect since one extended the watch, or 0.
+	redirectedID uint64
 	// version is that of the node's last report. It belongs to the task while one runs.
 	version uint64
 }
@@ -49,14 +51,17 @@ func (r *Router) watchReplicas(route *api.Route, silentID uint64) {
 	r.watches.mutex.Lock()
 	defer r.watches.mutex.Unlock()
 	for _, nodeID := range route.Partition.GetVoters() {
-		if nodeID == silentID {
-			continue
+		if nodeID != silentID {
+			r.extendWatchLocked(nodeID)
 		}
-		watch := r.watches.getWatchLocked(nodeID)
-		if watch.endTime = r.platform.GetMonotonicTime() + watchDuration; !watch.isRunning {
-			watch.isRunning = true
-			r.platform.Go(func() { r.runWatch(nodeID, watch) })
-		}
+	}
+}
+
+func (r *Router) extendWatchLocked(nodeID uint64) {
+	watch := r.watches.getWatchLocked(nodeID)
+	if watch.endTime = r.platform.GetMonotonicTime() + watchDuration; !watch.isRunning {
+		watch.isRunning = true
+		r.platform.Go(func() { r.runWatch(nodeID, watch) })
 	}
 }
 

@@ -40,19 +40,3 @@ func TestSecondRedirectedPartitionFetchesLeaders(t *testing.T) {
 		}
 	})
 }
-
-func TestRedirectHistorySpacesQueries(t *testing.T) {
-	history := redirectHistory{nodes: map[uint64]nodeRedirects{}}
-	for index, redirect := range []struct {
-		nodeID, partitionID uint64
-		now                 time.Duration
-		expected            bool
-	}{
-		{1, 1, 0, false}, {1, 1, 0, false}, {2, 2, 0, false}, {1, 2, 0, true},
-		{1, 3, 0, false}, {1, 4, leaderQueryInterval - 1, false}, {1, 5, leaderQueryInterval, true},
-	} {
-		if actual := history.recordRedirect(redirect.nodeID, redirect.partitionID, redirect.now); actual != redirect.expected {
-			t.Errorf("redirect %d, %+v, returned %t", index, redirect, actual)
-		}
-	}
-}

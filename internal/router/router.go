@@ -77,15 +77,14 @@ func getDeliveryError(delivery platform.Delivery) error {
 
 // Router is one client's view of the cluster.
 type Router struct {
-	platform  platform.Platform
-	network   platform.Network
-	pin       *platform.ClusterPin
-	cache     *cache
-	redirects redirectHistory
-	watches   leaderWatches
-	resends   resendLimiter
-	permits   *permits.Table
-	isClosed  atomic.Bool
+	platform platform.Platform
+	network  platform.Network
+	pin      *platform.ClusterPin
+	cache    *cache
+	watches  leaderWatches
+	resends  resendLimiter
+	permits  *permits.Table
+	isClosed atomic.Bool
 	// closeWatchers holds the mailboxes of the calls of Sleep.
 	closeWatchers watchers.List
 	// background bounds the tasks that request permits and routes, and ends in Close.
@@ -124,7 +123,6 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, ide
 		}
 	}
 	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
-	r.redirects.nodes = map[uint64]nodeRedirects{}
 	r.watches.byNodeID = map[uint64]*leaderWatch{}
 	r.background, r.stopBackground = context.WithCancel(context.Background())
 	r.network = r.platform.NewNetwork(tlsConfig)

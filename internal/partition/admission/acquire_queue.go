@@ -109,6 +109,8 @@ func (w *Window) serveRequests(requests *[]acquireRequest, freeCount int, timeou
 			count := min(share, c.callCount)
 			if c.source.isBatch {
 				count = min(count, freeCount)
+			} else if c.source.isStale {
+				w.backlog.staleRate += float64(count) * w.getRateIncrement()
 			}
 			freeCount -= count
 			w.grantCount += float64(count)

@@ -17,6 +17,8 @@ const (
 	// freshTurnInterval leaves fresh calls one in that many turns, so that a connection which
 	// keeps asking for stale permits cannot exclude them.
 	freshTurnInterval = 4
+	// starvedShareDivisor gives the share of the permits below which stale calls are starved.
+	starvedShareDivisor = 8
 	// fullExcessBacklog is the work of the fresh calls that wait at 1.25 times the capacity: a
 	// client keeps the excess of half a second.
 	fullExcessBacklog = 125 * time.Millisecond
@@ -30,7 +32,8 @@ type permitBacklog struct {
 	// freshCount and staleCount sum the latest counts of the connections with a queued request.
 	freshCount, staleCount int
 	// permitRate is the number of permits that are used per second, smoothed like Window.completedCount.
-	permitRate float64
+	// staleRate is that of the grants to stale calls.
+	permitRate, staleRate float64
 	// The backlog had its first stale call at startTime, and its latest at staleTime.
 	startTime, staleTime time.Duration
 	// A backlog that starts before stallDeadline follows a stall or a failover. pauseDeadline
@@ -76,6 +79,12 @@ func (b *permitBacklog) recordTurn(now time.Duration, isStalled, hasStaleCalls b
 // exceedsWork reports whether the loop needs more than duration for callCount calls.
 func (b *permitBacklog) exceedsWork(callCount int, duration time.Duration) bool {
 	return float64(callCount) > b.permitRate*duration.Seconds()
+}
+
+// isStarved reports whether fresh calls leave almost nothing to a long backlog. They need not queue for
+// that, if their callers bound the calls in flight.
+func (b *permitBacklog) isStarved() bool {
+	return b.exceedsWork(b.staleCount, maxShortBacklog) && b.staleRate*starvedShareDivisor < b.permitRate
 }
 
 func (b *permitBacklog) followsStall() bool { return b.startTime < b.stallDeadline }

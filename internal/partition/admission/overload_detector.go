@@ -27,7 +27,7 @@ type overloadDetector struct {
 }
 
 // recordTurn takes the state of a loop at the end of a turn. It is saturated if more fresh calls
-// wait than its window holds.
+// wait than its window holds, or they starve the stale ones.
 func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, isStalled, hasStaleCalls bool, backlog *permitBacklog) {
 	elapsed := now - d.updateTime
 	saturated := min(max(d.saturationEndTime-d.updateTime, 0), elapsed)

@@ -107,6 +107,11 @@ func (w *Window) getTargetDelay() time.Duration {
 	return targetLoopDelay + min(w.minLatencies[0], w.minLatencies[1])
 }
 
+// getRateIncrement returns what one event adds to a smoothed rate per second.
+func (w *Window) getRateIncrement() float64 {
+	return 1 / (smoothingFactor * w.getTargetDelay().Seconds())
+}
+
 func (w *Window) getSize() int {
 	return w.minSize + int(w.completedCount/smoothingFactor)
 }
@@ -159,7 +164,7 @@ func (w *Window) RecordDequeue(request *api.Request) {
 	}
 	if !w.IsOverloaded(request) {
 		if w.completedCount++; request.HasPermit() {
-			w.backlog.permitRate += 1 / (smoothingFactor * w.getTargetDelay().Seconds())
+			w.backlog.permitRate += w.getRateIncrement()
 		}
 	}
 }
@@ -256,6 +261,7 @@ func (w *Window) GrantPermits() {
 	elapsed := float64(now-w.decayTime) / float64(w.getTargetDelay())
 	w.completedCount /= 1 + elapsed/smoothingFactor
 	w.backlog.permitRate /= 1 + elapsed/smoothingFactor
+	w.backlog.staleRate /= 1 + elapsed/smoothingFactor
 	w.grantCount /= 1 + elapsed
 	w.decayTime = now
 	if w.getFreeCount() > 0 {
@@ -269,7 +275,7 @@ func (w *Window) GrantPermits() {
 	// The clients of a long queue do not report their stale calls.
 	hasStaleCalls := w.backlog.staleCount > 0 || w.hasLongQueue() && now-w.requests[0].arrivalTime >= maxStaleInterval/2
 	w.backlog.recordTurn(now, isStalled, hasStaleCalls)
-	w.overload.recordTurn(now, w.waitingCount > w.getSize(), isStalled, hasStaleCalls, &w.backlog)
+	w.overload.recordTurn(now, w.waitingCount > w.getSize() || w.backlog.isStarved(), isStalled, hasStaleCalls, &w.backlog)
 	if len(w.requests)+len(w.staleRequests)+len(w.batchRequests)+int(w.statuses.length.Load()) == 0 {
 		return
 	}
