@@ -20,8 +20,8 @@
 //     as the last response reported, which is one each for hundreds of clients, or 64 before any
 //     response.
 //   - While it is full, a response only renews the permit that its request used, and none once the
-//     window is exceeded by its size. The clients that hold a permit thus pace themselves, without
-//     further messages.
+//     window is exceeded by its size, or by three times that while many clients wait. The clients
+//     that hold a permit thus pace themselves, without further messages.
 //   - A client without a permit queues its calls and sends AcquirePermits. The loop holds up to 16
 //     such requests per connection and queue for up to 5 s, and answers the connections in turn as
 //     room appears. While any wait, it withholds every 16th renewal, so that all get their turn.

@@ -26,6 +26,9 @@ const (
 	// rotationInterval is the number of used permits of which one goes to the next waiting client. The
 	// others return to their users, so only one payment in that many needs an AcquirePermits.
 	rotationInterval = 16
+	// longQueueExcessFactor is the number of windows by which the window is exceeded before it renews
+	// no permits, while many clients wait. Each withheld one then costs an AcquirePermits.
+	longQueueExcessFactor = 3
 	// sharedDuration is how long batch work and status queries are paced after a normal call.
 	sharedDuration = time.Second
 	// maxGrantInterval is how long a full window grants nothing. A loop that has no room for
@@ -240,7 +243,11 @@ func (w *Window) DescribeWindow(request *api.Request, response *api.Response) {
 
 // renewPermit reports whether a client gets back the permit that it has used, although the window is full.
 func (w *Window) renewPermit(permit api.Permit) (isRenewed bool) {
-	if w.getFreeCount()+int(w.grantCount) <= -w.getSize() || len(w.staleRequests) > 0 && w.hasStalePrecedence() {
+	maxExcess := w.getSize()
+	if w.hasLongQueue() {
+		maxExcess *= longQueueExcessFactor
+	}
+	if w.getFreeCount()+int(w.grantCount) <= -maxExcess || len(w.staleRequests) > 0 && w.hasStalePrecedence() {
 		return false
 	}
 	if permit == api.Permit_PERMIT_BORROWED {
@@ -283,6 +290,10 @@ func (w *Window) GrantPermits() {
 		w.serveRequests(&w.staleRequests, w.getFreeCount(), api.MaxPermitRequestDelay)
 	}
 	freeCount, previousCount := w.getFreeCount(), len(w.requests)
+	if w.hasLongQueue() {
+		// Each grant then starts a series of renewals, whose load arrives later. So the present load counts twice.
+		freeCount -= w.getSize() - freeCount - int(w.grantCount)
+	}
 	if now-w.grantTime >= maxGrantInterval {
 		// Started transactions alone can fill the window, and must not stop all others.
 		freeCount = max(freeCount, 1)

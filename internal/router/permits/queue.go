@@ -65,6 +65,8 @@ type remoteLoop struct {
 	overloadEndTime atomic.Int64
 	// excessEndTime is maxFreshWait after a fresh call was last left unserved.
 	excessEndTime atomic.Int64
+	// freshTime is when the wait for the next answer to the fresh queue began, or 0 if none is pending.
+	freshTime atomic.Int64
 	// borrowTime is maxFreshWait after the loop last reported no room for a borrowed permit.
 	borrowTime atomic.Int64
 	// joiningCount is the number of calls that have passed checkQueueLength and are not queued yet.
@@ -209,10 +211,16 @@ func (l *remoteLoop) hasLastingOverload(now time.Duration) bool {
 	return int64(now) < l.overloadEndTime.Load()
 }
 
+// isRequestQueued reports whether the loop holds an AcquirePermits. If not, its last report may be outdated.
+func (l *remoteLoop) isRequestQueued(now time.Duration) bool {
+	freshTime := time.Duration(l.freshTime.Load())
+	return freshTime != 0 && now-freshTime >= silenceInterval
+}
+
 // checkQueueLength refuses a new call, which may wait for maxWait, if the queue must stay short.
 func (l *remoteLoop) checkQueueLength(now, maxWait time.Duration) (err error) {
 	switch count := l.fresh.count.Load() + l.joiningCount.Load(); {
-	case count > 0 && l.hasLongQueue.Load() && l.hasLastingOverload(now):
+	case count > 0 && l.hasLongQueue.Load() && l.hasLastingOverload(now) && l.isRequestQueued(now):
 		// One waiter uses the client's turn. The others would only cost it their wakeups.
 		err = errLastingOverload
 	case count < shortQueueLength:

@@ -32,10 +32,9 @@ type requester struct {
 	partitionID uint64
 	// pendingCounts holds the number of unanswered requests of each queue.
 	pendingCounts [queueCount]int
-	// answerTime is that of the last answer to any of them, and freshTime when the
-	// wait for the next answer to the fresh queue began.
-	answerTime, freshTime time.Duration
-	isWindowQueried       bool
+	// answerTime is that of the last answer to any of them.
+	answerTime      time.Duration
+	isWindowQueried bool
 	// watchEndTime is when the watch for successors is next extended.
 	watchEndTime time.Duration
 	// demotionTime is when the oldest fresh call is refused or becomes stale.
@@ -113,12 +112,23 @@ func (r *requester) planRequest(now time.Duration) (request *api.Request, queue 
 // lacksSpareCapacity reports whether the fresh calls are in a long queue of clients, so that a
 // request for the stale ones would only add to the load.
 func (r *requester) lacksSpareCapacity(now time.Duration) bool {
-	return r.pendingCounts[freshIndex] > 0 && (r.loop.hasLongQueue.Load() || now-r.freshTime >= maxSilence)
+	return r.pendingCounts[freshIndex] > 0 && (r.loop.hasLongQueue.Load() || r.getFreshWait(now) >= maxSilence)
+}
+
+func (r *requester) getFreshWait(now time.Duration) time.Duration {
+	return now - time.Duration(r.loop.freshTime.Load())
+}
+
+func (r *requester) restartFreshWait(now time.Duration) {
+	if r.isWindowQueried = false; r.pendingCounts[freshIndex] == 0 {
+		now = 0
+	}
+	r.loop.freshTime.Store(int64(now))
 }
 
 func (r *requester) sendRequest(request *api.Request, queue *permitQueue, now time.Duration) {
 	if r.pendingCounts[queue.index]++; queue.index == freshIndex && r.pendingCounts[freshIndex] == 1 {
-		r.freshTime = now
+		r.restartFreshWait(now)
 	}
 	r.partitionID = request.PartitionId
 	r.mailbox.Send(r.address, uint64(request.GetAcquirePermits().Count)*queueCount+uint64(queue.index), request)
@@ -136,7 +146,7 @@ func (r *requester) handleSilence(now time.Duration) (delay time.Duration) {
 		}
 		return min(watchTime, max(r.demotionTime, now+windowQueryDelay)) - now
 	}
-	switch silence := now - r.freshTime; {
+	switch silence := r.getFreshWait(now); {
 	case silence < windowQueryDelay:
 		return windowQueryDelay - silence
 	case !r.isWindowQueried:
@@ -147,7 +157,7 @@ func (r *requester) handleSilence(now time.Duration) (delay time.Duration) {
 	case silence < silenceInterval:
 		return silenceInterval - silence
 	}
-	r.freshTime, r.isWindowQueried = now, false
+	r.restartFreshWait(now)
 	l.excess.recordGrants(assumedPermitCount, now)
 	l.fresh.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 	return windowQueryDelay
@@ -171,7 +181,7 @@ func (r *requester) handleDelivery(delivery platform.Delivery) (canContinue bool
 	now, queue := l.table.platform.GetMonotonicTime(), l.listQueues()[delivery.Tag%queueCount]
 	r.pendingCounts[queue.index]--
 	if r.answerTime = now; queue == &l.fresh {
-		r.freshTime, r.isWindowQueried = now, false
+		r.restartFreshWait(now)
 	}
 	isCompleteGrant := uint64(response.GrantedPermitCount) >= delivery.Tag/queueCount && !response.HasLongPermitQueue
 	if isCompleteGrant && response.GrantedPermitCount >= minPeriodGrantCount {
