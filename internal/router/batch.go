@@ -376,7 +376,8 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 		}
 	default:
 		b.watchLeader(call)
-		b.router.watchReplicas(route, call.nodeID)
+		fullWatchTime := call.startTime + fullWatchDelay
+		b.router.watchReplicas(call.partition, call.nodeID, now >= fullWatchTime)
 		if now >= checkTime {
 			b.probeFollower(call, route, now)
 			checkTime = now + minResendInterval
@@ -384,7 +385,10 @@ func (b *Batch) checkUnansweredCall(call *Call, route *api.Route, now time.Durat
 		if now < resendTime {
 			checkTime = min(checkTime, resendTime)
 		}
-		b.setTimer(call, checkTime)
+		if now < fullWatchTime {
+			checkTime = min(checkTime, fullWatchTime)
+		}
+		b.setTimer(call, min(checkTime, now+minResendInterval))
 	}
 }
 

@@ -11,7 +11,7 @@
 // # Routes and leaders
 //
 // Any node answers a lookup from its gossiped directory. Leaders are not gossiped, and a node
-// knows only those of its own replicas. A client learns them from redirects, watches a node's
+// knows only those of its own replicas. A client learns them from redirects, fetches a node's
 // leader changes once that has redirected requests to two partitions, and asks every node
 // in Preload. Once a leader has been silent for 100 ms, the nodes of the other replicas push their
 // leader changes to the client. That takes one request per node, however many calls wait. In case a

@@ -15,7 +15,7 @@ import (
 // leaderQueryTimeout bounds the wait for a node's leaders. It allows for a dial with one lost packet.
 const leaderQueryTimeout = 3 * time.Second
 
-// handleRedirect watches the leaders of nodeID once that has redirected requests to two partitions. One
+// handleRedirect fetches the leader changes of nodeID once that has redirected requests to two partitions. One
 // redirect says nothing about other partitions, and is all that a short-lived client sees.
 func (r *Router) handleRedirect(nodeID, partitionID uint64) {
 	r.redirectCount.Add(1)
@@ -26,8 +26,8 @@ func (r *Router) handleRedirect(nodeID, partitionID uint64) {
 		watch.redirectedID = partitionID
 		return
 	}
-	watch.redirectedID = 0
-	r.extendWatchLocked(nodeID)
+	watch.redirectedID, watch.isRequested = 0, true
+	r.startWatchLocked(nodeID)
 }
 
 // Preload fetches all routes, and asks every node for its leaders, which opens the

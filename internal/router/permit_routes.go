@@ -22,9 +22,10 @@ func (r permitRoutes) FindPartition(partitionID uint64) permits.Partition {
 
 func (r permitRoutes) GetAddress(nodeID uint64) string { return r.cache.getAddress(nodeID) }
 
-func (r permitRoutes) WatchLeader(partitionID uint64) {
-	route := r.GetRoute(partitionID)
-	r.watchReplicas(route, route.LeaderId)
+func (r permitRoutes) WatchLeader(partitionID uint64, isFull bool) {
+	if p := r.cache.findPartition(partitionID); p != nil {
+		r.watchReplicas(p, p.GetLeaderID(), isFull)
+	}
 }
 
 // The following methods implement permits.Partition.

@@ -2,6 +2,7 @@ package permits
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -16,8 +17,8 @@ const (
 	// maxSilence is how long a full loop may be silent before the client watches for its successors.
 	// No failover after a silence ends sooner.
 	maxSilence = 4 * silenceInterval
-	// watchInterval spaces the extensions of that watch, each for the partition of the next waiter.
-	watchInterval = time.Second
+	// longQueueWatchInterval replaces silenceInterval between the extensions of that watch.
+	longQueueWatchInterval = time.Second
 	// windowQueryTag marks an AcquirePermits with the count 0, which a loop answers at once. The tag of
 	// any other is its count times queueCount, plus the index of its queue.
 	windowQueryTag = 0
@@ -138,9 +139,15 @@ func (r *requester) sendRequest(request *api.Request, queue *permitQueue, now ti
 func (r *requester) handleSilence(now time.Duration) (delay time.Duration) {
 	l := r.loop
 	if r.pendingCounts[freshIndex] == 0 || l.isFull.Load() {
-		watchTime := max(r.answerTime+maxSilence, time.Duration(l.answerTime.Load())+maxSilence, r.watchEndTime)
+		answerTime := max(r.answerTime, time.Duration(l.answerTime.Load()))
+		watchTime := max(answerTime+maxSilence, r.watchEndTime)
 		if now >= watchTime {
-			if watchTime = now + watchInterval; l.watchNextLeader() {
+			watchTime = now + longQueueWatchInterval
+			// The silence of a long queue is normal, so its clients watch rarely, and only one node.
+			if isShort := !l.hasLongQueue.Load(); l.watchLeaders(isShort && now >= answerTime+2*maxSilence) {
+				if isShort {
+					watchTime = now + silenceInterval
+				}
 				r.watchEndTime = watchTime
 			}
 		}
@@ -201,16 +208,23 @@ func (l *remoteLoop) releaseWaiters(count int64) {
 	}
 }
 
-// watchNextLeader subscribes to the other replicas of each queue's next partition. The waiters follow any change.
-func (l *remoteLoop) watchNextLeader() (hasWaiter bool) {
+// watchLeaders subscribes to other replicas of the partitions of each queue's oldest waiters, which follow any change.
+func (l *remoteLoop) watchLeaders(isFull bool) (hasWaiter bool) {
+	var partitionIDs []uint64
+	l.mutex.Lock()
 	for _, queue := range l.listQueues() {
-		l.mutex.Lock()
-		next := queue.findNext(false)
-		l.mutex.Unlock()
-		if next != nil {
-			hasWaiter = true
-			l.table.routes.WatchLeader(next.partitionID)
+		queue.findNext(false)
+		for _, list := range []waiterList{queue.holders, queue.waiters} {
+			for _, w := range list[:min(len(list), assumedPermitCount)] {
+				if w.queue != nil && !slices.Contains(partitionIDs, w.partitionID) {
+					partitionIDs = append(partitionIDs, w.partitionID)
+				}
+			}
 		}
 	}
-	return hasWaiter
+	l.mutex.Unlock()
+	for _, partitionID := range partitionIDs {
+		l.table.routes.WatchLeader(partitionID, isFull)
+	}
+	return len(partitionIDs) > 0
 }

@@ -25,7 +25,7 @@ type testRoutes struct {
 
 func (r *testRoutes) FindPartition(uint64) Partition            { return r }
 func (r *testRoutes) GetAddress(nodeID uint64) string           { return fmt.Sprintf("n%d:1", nodeID) }
-func (r *testRoutes) WatchLeader(uint64)                        {}
+func (r *testRoutes) WatchLeader(uint64, bool)                  {}
 func (r *testRoutes) CheckUsable(context.Context) error         { return r.background.Err() }
 func (r *testRoutes) GetDeadline(context.Context) time.Duration { return 0 }
 func (r *testRoutes) GetBackoff(int) time.Duration              { return time.Millisecond }

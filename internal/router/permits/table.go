@@ -17,8 +17,9 @@ type Routes interface {
 	FindPartition(partitionID uint64) Partition
 	// GetAddress returns "" for an unknown node.
 	GetAddress(nodeID uint64) string
-	// WatchLeader makes the cache learn of a replacement of the partition's leader.
-	WatchLeader(partitionID uint64)
+	// WatchLeader makes the cache learn of a replacement of the partition's leader, from one other
+	// replica or, with isFull, from any.
+	WatchLeader(partitionID uint64, isFull bool)
 	// CheckUsable returns an error once the client is closed or ctx has ended.
 	CheckUsable(ctx context.Context) error
 	// GetDeadline returns the deadline of ctx.
