@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os/signal"
@@ -79,7 +80,7 @@ func connectWithinTimeout[Connection any](ctx context.Context, connect func(cont
 	return connect(ctx, config)
 }
 
-// runBulkAction calls action as batch work, without a timeout.
+// runBulkAction calls action, by default as batch work, without a timeout.
 func runBulkAction(ctx context.Context, action func(context.Context, *client.Client, *admin.Admin) error) error {
 	// A closed output must fail the write instead, so that action releases its snapshots.
 	signal.Ignore(syscall.SIGPIPE)
@@ -93,5 +94,5 @@ func runBulkAction(ctx context.Context, action func(context.Context, *client.Cli
 		return err
 	}
 	defer database.Close()
-	return action(client.WithPriority(ctx, client.PriorityBatch), database, cluster)
+	return action(client.WithPriority(ctx, cmp.Or(requestPriority, client.PriorityBatch)), database, cluster)
 }

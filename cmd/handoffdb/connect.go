@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ const defaultRequestTimeout = 30 * time.Second
 // requestTimeout is the value of --timeout.
 var requestTimeout time.Duration
 
+// requestPriority is the value of --priority, or "" without that flag.
+var requestPriority client.Priority
+
 // addRequestCommand adds command to the root, with the client flags, --timeout and --priority.
 func addRequestCommand(command *cobra.Command) {
 	addRequestFlags(command)
@@ -32,18 +36,22 @@ func addRequestCommand(command *cobra.Command) {
 func addRequestFlags(command *cobra.Command) {
 	addClientFlags(command)
 	command.PersistentFlags().DurationVar(&requestTimeout, "timeout", defaultRequestTimeout, "how long to wait for the cluster; 0 is unlimited")
-	priorityText := command.PersistentFlags().String("priority", string(client.PriorityNormal), "`normal|batch`: batch work yields to other transactions on a busy node")
+	addPriorityFlag(command, client.PriorityNormal)
 	command.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		priority, err := api.ParsePriority(*priorityText)
-		if err != nil {
-			return fmt.Errorf("--priority: %w", err)
-		}
-		command.SetContext(client.WithPriority(command.Context(), priority))
+		command.SetContext(client.WithPriority(command.Context(), cmp.Or(requestPriority, client.PriorityNormal)))
 		if requestTimeout < 0 {
 			return fmt.Errorf("--timeout is %v, expected at least 0", requestTimeout)
 		}
 		return nil
 	}
+}
+
+// addPriorityFlag only documents defaultPriority, which command must apply.
+func addPriorityFlag(command *cobra.Command, defaultPriority client.Priority) {
+	command.PersistentFlags().Func("priority", fmt.Sprintf("`normal|batch`: batch work yields to other transactions (default %s)", defaultPriority), func(text string) (err error) {
+		requestPriority, err = api.ParsePriority(text)
+		return err
+	})
 }
 
 // limitToRequestTimeout applies --timeout to ctx.

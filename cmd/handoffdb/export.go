@@ -39,6 +39,7 @@ FILE is replaced only once the export is complete. "import" reads it back byte f
 		RunE:    func(command *cobra.Command, arguments []string) error { return job.exportFile(command, arguments[0]) },
 	}
 	addClientFlags(command)
+	addPriorityFlag(command, client.PriorityBatch)
 	command.Flags().Var(&job.format, "format", "syntax of the file (default: csv for *.csv, otherwise jsonl)")
 	command.Flags().StringVar(&job.part, "part", "", "export this `line` of \"export-plan create\"")
 	job.bounds.register(command)

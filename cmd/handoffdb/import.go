@@ -44,6 +44,7 @@ completely before its first row is written. After an interruption, run the comma
 		RunE:    func(command *cobra.Command, arguments []string) error { return job.importFile(command, arguments[0]) },
 	}
 	addClientFlags(command)
+	addPriorityFlag(command, client.PriorityBatch)
 	flags := command.Flags()
 	flags.Var(&job.file.Format, "format", "syntax of the file (default: csv for *.csv and *.tsv, otherwise jsonl)")
 	flags.BoolVar(&job.file.HasNoHeader, "no-header", false, "the CSV file has a key and a value on each line, and no header")

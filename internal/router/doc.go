@@ -13,9 +13,10 @@
 // Any node answers a lookup from its gossiped directory. Leaders are not gossiped, and a node
 // knows only those of its own replicas. A client learns them from redirects, fetches a node's
 // leader changes once that has redirected requests to two partitions, and asks every node
-// in Preload. Once a leader has been silent for 100 ms, the nodes of the other replicas push their
-// leader changes to the client. That takes one request per node, however many calls wait. In case a
-// push is lost, the client also probes one follower per partition and second.
+// in Preload. Once a leader has been silent for 100 ms, the node of another replica pushes its
+// leader changes to the client, and after 500 ms those of all others do. That takes one request per node,
+// however many calls wait, and ends with their wait. In case a push is lost, a call that has waited for
+// 800 ms also probes a follower, at most about once per partition and second.
 //
 // A connection loses no request, so an unanswered one is usually queued or waits for a lock. A client
 // therefore repeats at most 8 of them per node and second, until a prompt answer to one shows a loss.

@@ -1,6 +1,6 @@
 // Package leaderwatch pushes the leader changes of a node's replicas to the clients that wait for one.
 //
-// A client whose leader is silent leaves one GetRoutes with after_leader_version at each other replica's
+// A client whose leader is silent leaves one GetRoutes with after_leader_version at another replica's
 // node, however many calls and partitions wait. The node answers it with all changes since that
 // version. The client's side is in package router.
 package leaderwatch

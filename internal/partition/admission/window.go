@@ -75,7 +75,7 @@ type Window struct {
 	requests, staleRequests, batchRequests []acquireRequest
 	batch                                  batchPacer
 	statuses                               statusQueue
-	// sharedEndTime is sharedDuration after the last request with a normal permit.
+	// sharedEndTime is sharedDuration after the last request to a user partition with a normal permit.
 	sharedEndTime time.Duration
 	// sources holds those that have a queued request.
 	sources map[acquireSource]sourceState
@@ -150,7 +150,9 @@ func (w *Window) AdmitRequest(request *api.Request, client env.Sender) bool {
 	if request.IsBatch {
 		w.batch.recordRequest(request, w.loop.Now())
 	} else if request.HasPermit() {
-		w.sharedEndTime = w.loop.Now() + sharedDuration
+		if request.PartitionId != api.MetadataPartitionID {
+			w.sharedEndTime = w.loop.Now() + sharedDuration
+		}
 		w.clients.recordCall(getConnection(client), w.loop.Now())
 	}
 	return client == nil || !w.IsOverloaded(request)

@@ -3,6 +3,7 @@ package permits
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,17 +16,18 @@ import (
 
 type step = platformtest.Step
 
-// testRoutes has only partition 1.
+// testRoutes gives all partitions one entry.
 type testRoutes struct {
 	background context.Context
 	leaderID   atomic.Uint64
 	watchers   watchers.List
+	watchedIDs sync.Map
 	loopCache  LoopCache
 }
 
 func (r *testRoutes) FindPartition(uint64) Partition            { return r }
 func (r *testRoutes) GetAddress(nodeID uint64) string           { return fmt.Sprintf("n%d:1", nodeID) }
-func (r *testRoutes) WatchLeader(uint64, bool)                  {}
+func (r *testRoutes) WatchLeader(id uint64, _ bool)             { r.watchedIDs.Store(id, nil) }
 func (r *testRoutes) CheckUsable(context.Context) error         { return r.background.Err() }
 func (r *testRoutes) GetDeadline(context.Context) time.Duration { return 0 }
 func (r *testRoutes) GetBackoff(int) time.Duration              { return time.Millisecond }

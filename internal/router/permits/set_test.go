@@ -112,3 +112,17 @@ func TestNewClientStartsBurstWithoutWait(t *testing.T) {
 		}
 	})
 }
+
+func TestSilentFullLoopWatchesPartitionOfEachWaiter(t *testing.T) {
+	runWithFullLoops(t, func(t *testing.T, table *Table, script *platformtest.Script) {
+		script.SetFallback(func(string, *api.Request) *api.Response { return nil })
+		for partitionID := range uint64(3) {
+			go func() {
+				_ = acquireAll(script.GetContext(), table.NewSet(script.GetMonotonicTime()+2*time.Second), partitionID+1)
+			}()
+			time.Sleep(maxSilence + time.Millisecond)
+			_, isWatched := table.routes.(*testRoutes).watchedIDs.Load(partitionID + 1)
+			require.True(t, isWatched, "partition %d", partitionID+1)
+		}
+	})
+}

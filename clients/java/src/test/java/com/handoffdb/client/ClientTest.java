@@ -49,6 +49,15 @@ class ClientTest {
   }
 
   @Test
+  void batchClientCommitsAndReads() {
+    ClientConfig config = cluster.getConfig().withPriority(Priority.BATCH);
+    try (HandoffClient batch = HandoffClient.connect(config)) {
+      batch.apply(Operation.add(copyFromUtf8("payroll/balance"), 7));
+      assertEquals(7, PaymentLoad.parseBalance(batch.get(copyFromUtf8("payroll/balance"))));
+    }
+  }
+
+  @Test
   void examplePaysEachOrderOnce() {
     client.apply(Operation.add(copyFromUtf8("alice/balance"), 100));
     assertTrue(Payment.payOrder(client, "order-1", "alice", "zoe", 60));
