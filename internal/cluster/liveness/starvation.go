@@ -37,9 +37,19 @@ type cpuMonitor struct {
 
 // SampleCPU precedes each Tick. It calls getUsage if a sample is due.
 func (d *Detector) SampleCPU(getUsage func() env.CPUUsage, now time.Duration) {
-	if m := &d.monitor.cpu; now-m.sampleTime >= idleSampleInterval || now-m.sampleTime >= cpuSampleInterval && !m.isIdle {
+	if m := &d.monitor.cpu; now-m.sampleTime >= idleSampleInterval || now-m.sampleTime >= cpuSampleInterval && (!m.isIdle || d.hasDelayedPeer()) {
 		m.addSample(getUsage(), now)
 	}
+}
+
+// hasDelayedPeer reports whether a peer may be starved. It then needs current samples to compare itself with.
+func (d *Detector) hasDelayedPeer() bool {
+	for _, peer := range d.peers {
+		if peer.isReachable && time.Duration(peer.last.GetCpuDelay()) >= time.Second/minDeniedDivisor {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *cpuMonitor) addSample(usage env.CPUUsage, now time.Duration) {
