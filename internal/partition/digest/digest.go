@@ -9,6 +9,7 @@
 package digest
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -74,7 +75,7 @@ func (s *Service) HandleRequest(request *api.GetDigest, respond func(*api.Respon
 	key := checkKey{request.PartitionId, request.CheckId}
 	c := s.checks[key]
 	if c == nil {
-		if len(s.checks) >= maxCheckCount {
+		if len(s.checks) >= maxCheckCount && !s.evictIdleChecks() {
 			respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the event loop of partition %d has %d checks in progress", key.partitionID, maxCheckCount))
 			return
 		}
@@ -88,6 +89,14 @@ func (s *Service) HandleRequest(request *api.GetDigest, respond func(*api.Respon
 		return
 	}
 	s.loop.After(maxWait, func() { s.answerRequest(key, c) })
+}
+
+// evictIdleChecks ends the checks that no request has waited for recently, and reports whether there were any.
+// Most are those of failed attempts. The checker of any other repeats it.
+func (s *Service) evictIdleChecks() (isEvicted bool) {
+	count := len(s.checks)
+	maps.DeleteFunc(s.checks, func(_ checkKey, c *check) bool { return s.loop.Now()-c.requestTime > 2*maxWait })
+	return len(s.checks) < count
 }
 
 // answerRequest ends a check whose complete digest it sends.
