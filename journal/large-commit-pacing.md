@@ -26,6 +26,10 @@ were once rejected because a slow commit was aborted after 2 s; an executing com
 **No gain.** On 150 partitions, each part of the payroll is below a step, and p99 stays near 150 ms. Queueing
 large commits as bulk work from their arrival changed nothing measurable, so it was dropped.
 
+**Eight commits on 1,024 partitions that wait for a lock.** The slowest payment took 2.7 s in one run before
+subscriptions, and 0.79 to 1.4 s with them. A flush then encoded thousands of prepare records in 0.3 s, since the write
+buffer did not count them. Counting the wide ones gives 0.47, 0.52, 0.58 and 1.0 s. The rest is quadratic in the participants.
+
 **Not done: applying one entry in steps.** Commit 50f2f991 has a draft, `journal/drafts/stepwise-apply.patch`. Of the
 115 ms that one such entry takes on the leader, it would divide 56 (writes and flush), but not the decoding or the
 50 ms that release locks. It makes a half-applied entry an ordinary state of the engine, which every copy of rows

@@ -9,6 +9,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
+// The participant list of a wide transaction, which a node has once per replica, counts toward the Store's
+// buffer. Otherwise one flush would encode tens of megabytes.
+const minBufferedParticipantCount, participantBytes = 64, 3
+
 // PreparedSet holds a partition's prepare records, all of which are in memory.
 type PreparedSet struct {
 	keySpace
@@ -29,6 +33,9 @@ type Prepared struct {
 func (s *PreparedSet) addPrepared(prepared *Prepared) {
 	s.preparedByID[api.TransactionID(prepared.Record.Id)] = prepared
 	prepared.element = s.order.PushBack(prepared)
+	if participantCount := len(prepared.Record.Participants); participantCount >= minBufferedParticipantCount && !prepared.isStored {
+		s.store.bufferedBytes += participantCount * participantBytes
+	}
 }
 
 func (s *PreparedSet) removePrepared(prepared *Prepared) {
