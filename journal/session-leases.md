@@ -56,7 +56,10 @@ saturated, so only the comparison counts.
 | After 4 | 0.11, 0.81, 0.83 | 1.4, 0.65, 0.4 s |
 | Without any renewal | 0.19, 0.79, 0.85 | 2.4, 0.55, 0.9 s |
 
-A closed client blocked a put for 1.53 s on real processes. While a commit is late, its prepared half starts one round
+Two processes paid between 200 accounts while a leader switched every 0.3 s, and one got SIGKILL or SIGSTOP. The other's
+slowest payment took 1.56 to 1.60 s in six runs, against 10.1 s before. A client without a session still blocks for 10.1 s.
+
+While a commit is late, its prepared half starts one round
 per 2 s instead of 10 per second; `TestSlowClientSeeds` asserts that. The simulator finds all 11 planted bugs.
 
 ## Size
