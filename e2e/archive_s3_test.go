@@ -21,7 +21,7 @@ const (
 	s3Region = "us-east-1"
 )
 
-// startS3Server runs SeaweedFS on loopback, and returns the URL of an empty bucket.
+// startS3Server runs SeaweedFS on loopback, and returns the URL of an empty prefix.
 func startS3Server(t *testing.T) string {
 	executable, err := exec.LookPath("weed")
 	if err != nil {
@@ -55,6 +55,9 @@ func startS3Server(t *testing.T) string {
 	storage, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(s3KeyID, s3Secret, ""), Region: s3Region, MaxRetries: 1})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return storage.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) == nil }, testTimeout, 100*time.Millisecond)
+	// The server accepts buckets before it has volumes for objects.
+	_, err = storage.PutObject(t.Context(), "backups", "ready", strings.NewReader("1"), 1, minio.PutObjectOptions{})
+	require.NoError(t, err)
 	return fmt.Sprintf("s3://backups/wallet?endpoint=http://%s&region=%s", address, s3Region)
 }
 

@@ -41,3 +41,14 @@ That misses the target of 15%, and has not been profiled. The candidates are the
 - Seed 1090 of `TestFeedSeeds` fails: a reader or transfer does not finish within a minute after the faults. The cause is unknown.
 - The seeds up to that one do not find the planted bug "an overwritten intent without a change", presumably because the later write hides the missing change from a comparison of rows.
 - `bench payments --accounts 16000 --partitions 8000 --rate 100 --duration 10s --feed` had not finished after 70 s on three busy CPUs. It had no control.
+
+## A second reading
+
+The code was read again for lost, repeated or misordered changes, independently of its writing. No fault was found. These cases now have tests, most through an archive that must reproduce a snapshot:
+
+| Case | Where |
+|---|---|
+| A lossy recovery, and a restore into a cluster with a feed | Real processes |
+| Splits and switches under payments | Real processes |
+| `Add`s under an exclusive lock, to a deleted row, to another transaction's spilled row, and to its own; a range delete in a spilled transaction | Real processes |
+| A full disk, with a current and a stalled reader | Simulator |

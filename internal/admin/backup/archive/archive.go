@@ -60,7 +60,7 @@ type Archive struct {
 func newArchive(location *api.ArchiveLocation, scratchDirectory string) (a *Archive, err error) {
 	a = &Archive{}
 	if a.store, err = objectstore.Open(location.GetDestination(), scratchDirectory); err == nil && location.PublicKey != "" {
-		a.recipients, err = age.ParseRecipients(strings.NewReader(location.PublicKey))
+		a.recipients, err = age.ParsePostQuantumRecipients(strings.NewReader(location.PublicKey))
 	}
 	if err == nil && location.SecretKey != "" {
 		a.identities, err = age.ParseIdentities(strings.NewReader(location.SecretKey))

@@ -77,8 +77,12 @@ func (a *Archive) WriteGeneration(ctx context.Context, generation *api.ArchiveGe
 	return a.writeMessage(ctx, path.Join(formatNumber(generation.Id), generationName), generation)
 }
 
-// WriteManifest completes the base copy of shard.
+// WriteManifest completes the base copy of shard. That of the first shard also deletes abandoned uploads.
 func (a *Archive) WriteManifest(ctx context.Context, shard uint32, base *api.BaseCopy) error {
+	if shard == 0 {
+		// They only take space, and the next base copy tries again.
+		_ = a.store.DeleteAbandonedUploads()
+	}
 	name := fmt.Sprintf("%d-%s-%s", shard, formatNumber(GetBaseTimestamp(base)), rand.Text())
 	return a.writeMessage(ctx, path.Join(formatNumber(base.GenerationId), manifestDirectory, name), base)
 }

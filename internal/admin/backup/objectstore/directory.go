@@ -29,13 +29,17 @@ func (d directoryStore) Initialize() error {
 	if err := os.MkdirAll(d.getPath(uploadDirectory), 0o700); err != nil {
 		return err
 	}
+	return volume.SyncParent(volume.FileSystem, string(d))
+}
+
+func (d directoryStore) DeleteAbandonedUploads() error {
 	entries, err := os.ReadDir(d.getPath(uploadDirectory))
 	for _, entry := range entries {
 		if info, statErr := entry.Info(); statErr == nil && time.Since(info.ModTime()) > abandonedUploadAge {
-			err = errors.Join(err, os.Remove(filepath.Join(d.getPath(uploadDirectory), entry.Name())))
+			err = errors.Join(err, os.RemoveAll(filepath.Join(d.getPath(uploadDirectory), entry.Name())))
 		}
 	}
-	return errors.Join(err, volume.SyncParent(volume.FileSystem, string(d)))
+	return err
 }
 
 func (d directoryStore) StartUpload() (Upload, error) {

@@ -16,6 +16,8 @@ type Store interface {
 	// Initialize creates what StartUpload needs.
 	Initialize() error
 	StartUpload() (Upload, error)
+	// DeleteAbandonedUploads frees what dead processes have left in a directory.
+	DeleteAbandonedUploads() error
 	// Open returns an error that matches fs.ErrNotExist for an absent object.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// List returns the sorted names of the objects and directories in directory, relative to it.

@@ -87,6 +87,9 @@ func (s *s3Store) getDirectoryKey(directory string) string {
 
 func (s *s3Store) Initialize() error { return nil }
 
+// DeleteAbandonedUploads leaves incomplete multipart uploads to the lifecycle rules of the bucket.
+func (s *s3Store) DeleteAbandonedUploads() error { return nil }
+
 func (s *s3Store) StartUpload() (Upload, error) {
 	file, err := os.CreateTemp(s.scratchDirectory, "upload")
 	if err != nil {
