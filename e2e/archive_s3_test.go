@@ -30,7 +30,7 @@ func startS3Server(t *testing.T) string {
 	directory := t.TempDir()
 	identities := fmt.Sprintf(`{"identities":[{"name":"test","credentials":[{"accessKey":%q,"secretKey":%q}],"actions":["Admin","Read","List","Write"]}]}`, s3KeyID, s3Secret)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600))
-	arguments := strings.Fields("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=32 " +
+	arguments := strings.Fields("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=1024 -volume.max=32 " +
 		"-volume.preStopSeconds=0 -s3 -s3.config=s3.json -s3.port.iceberg=0")
 	var listeners []net.Listener
 	for _, flag := range strings.Fields("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc") {
@@ -50,14 +50,23 @@ func startS3Server(t *testing.T) string {
 		if _, _ = server.Process.Kill(), server.Wait(); t.Failed() {
 			t.Logf("log of SeaweedFS ends with:\n%s", log.String()[max(0, log.Len()-maxLogTailBytes):])
 		}
+		for _, listener := range listeners {
+			// The server creates a Unix socket for most ports, in a fixed directory.
+			paths, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-%d.sock", listener.Addr().(*net.TCPAddr).Port))
+			for _, path := range paths {
+				require.NoError(t, os.Remove(path))
+			}
+		}
 	})
 	address := listeners[0].Addr().String()
 	storage, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(s3KeyID, s3Secret, ""), Region: s3Region, MaxRetries: 1})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return storage.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) == nil }, testTimeout, 100*time.Millisecond)
-	// The server accepts buckets before it has volumes for objects.
-	_, err = storage.PutObject(t.Context(), "backups", "ready", strings.NewReader("1"), 1, minio.PutObjectOptions{})
-	require.NoError(t, err)
+	// A new server accepts an object or so, and then blocks uploads for up to 15 seconds while it creates its volumes.
+	for range 10 {
+		_, err = storage.PutObject(t.Context(), "backups", "ready", strings.NewReader("1"), 1, minio.PutObjectOptions{})
+		require.NoError(t, err)
+	}
 	return fmt.Sprintf("s3://backups/wallet?endpoint=http://%s&region=%s", address, s3Region)
 }
 
