@@ -12,19 +12,21 @@ import (
 )
 
 const (
-	// A split parks new prepares for at most holdDuration per splitRetryInterval,
+	// A split parks new prepares for a time within these bounds, and then executes them for holdPause,
 	// because a parked prepare may be what a prepared transaction is waiting for.
-	holdDuration       = 50 * time.Millisecond
-	splitRetryInterval = 250 * time.Millisecond
+	minHoldDuration, maxHoldDuration = 50 * time.Millisecond, 400 * time.Millisecond
+	holdPause                        = 200 * time.Millisecond
 	// splitTimeout is how long a split waits for prepared and provisional state.
 	splitTimeout = 5 * time.Second
 )
 
 // pendingSplit is a split at the leader.
 type pendingSplit struct {
-	split             *api.Split
-	call              *call
-	startTime         time.Duration
+	split     *api.Split
+	call      *call
+	startTime time.Duration
+	// holdEndTime is that of the latest hold, or 0 before the first.
+	holdEndTime       time.Duration
 	isHoldingPrepares bool
 	isProposed        bool
 	// restoreGeneration is that of the request.
@@ -90,15 +92,29 @@ func (l *leader) advanceSplit() {
 		l.endSplit()
 		return
 	}
-	shouldHold := elapsed%splitRetryInterval < holdDuration && len(l.replica.state.State.Owners) == 0
-	if shouldHold == pending.isHoldingPrepares {
-		return
-	}
-	if pending.isHoldingPrepares = shouldHold; shouldHold {
-		l.worker.loop.After(holdDuration, l.replica.markDirty)
-	} else {
+	switch now, hasIntents := l.worker.loop.Now(), len(l.replica.state.State.Owners) > 0; {
+	case pending.isHoldingPrepares && (now >= pending.holdEndTime || hasIntents):
+		pending.isHoldingPrepares = false
 		l.replica.dispatchParked()
+	case !pending.isHoldingPrepares && !hasIntents && (pending.holdEndTime == 0 || now >= pending.holdEndTime+holdPause):
+		duration := l.getHoldDuration()
+		pending.isHoldingPrepares, pending.holdEndTime = true, now+duration
+		l.worker.loop.After(duration, l.replica.markDirty)
 	}
+}
+
+// getHoldDuration covers the time for which transactions now stay prepared, which an overload or a distant
+// participant lengthens. No hold outlasts an older one, so that gets the minimum.
+func (l *leader) getHoldDuration() time.Duration {
+	const safetyFactor = 3
+	var maxAge time.Duration
+	for prepared := range l.replica.state.Prepared.All() {
+		maxAge = max(maxAge, l.worker.loop.Now()-prepared.Time)
+	}
+	if maxAge > maxHoldDuration {
+		return minHoldDuration
+	}
+	return min(max(safetyFactor*maxAge, minHoldDuration), maxHoldDuration)
 }
 
 func (l *leader) proposeSplit() {

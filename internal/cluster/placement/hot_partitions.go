@@ -56,10 +56,10 @@ func (p *planner) planHotPartitions() {
 	for _, n := range p.nodes {
 		meanRate += n.getRequestRate() / float64(max(len(p.partitions)-1, minPartitionCount))
 	}
-	splitBudget := p.state.LoadSplitBudget
+	// A round has one split. Two partitions that share transactions would each park the prepares for which the other waits.
 	for _, part := range hot {
-		if splitBudget > 0 && part.RequestRate >= minSplitFactor*meanRate && p.planHotSplit(part) {
-			splitBudget--
+		if p.state.CanSplitForLoad && part.RequestRate >= minSplitFactor*meanRate && p.planHotSplit(part) {
+			return
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 func newHotModel(t *testing.T, otherRate float64, rates ...float64) *model {
 	m := newModel(t, 3, 0, 16)
 	m.runUntilStable()
-	m.LoadSplitBudget = 1
+	m.CanSplitForLoad = true
 	m.getNode(1).Loops = []Loop{{IsSaturated: true, IsOverloaded: true}}
 	m.getNode(2).Loops, m.getNode(3).Loops = []Loop{{RequestRate: otherRate + 1}}, []Loop{{RequestRate: otherRate}}
 	for index, rate := range rates {
@@ -37,7 +37,7 @@ func TestHotPartitionIsMovedOrSplit(t *testing.T) {
 		{name: "pinned leaders", rates: []float64{600, 400}, change: func(m *model) { m.getPartition(1).IsPinned, m.getPartition(2).IsPinned = true, true }, expected: split},
 		{name: "no spare capacity", rates: []float64{1000}, otherRate: 800},
 		{name: "no split key", rates: []float64{1000}, change: func(m *model) { m.getPartition(1).LoadSplitKey = "" }},
-		{name: "no budget", rates: []float64{1000}, change: func(m *model) { m.LoadSplitBudget = 0 }},
+		{name: "no budget", rates: []float64{1000}, change: func(m *model) { m.CanSplitForLoad = false }},
 		{name: "stale sample", rates: []float64{1000}, change: func(m *model) { m.getNode(1).HasStaleLoad = true }},
 		{name: "short overload", rates: []float64{1000}, change: func(m *model) { m.getNode(1).Loops[0].IsOverloaded = false }},
 		{name: "degraded peers", rates: []float64{1000}, change: func(m *model) { m.getNode(2).IsDegraded, m.getNode(3).IsDegraded = true, true }},

@@ -55,7 +55,7 @@ func (t *loadTracker) addLoads(state *State, observed observation) {
 	}
 	nodeCount := float64(len(observed.reports))
 	t.usedBudget = max(t.usedBudget-nodeCount*(observed.time-t.budgetTime).Seconds()/loadSplitInterval.Seconds(), 0)
-	t.budgetTime, state.LoadSplitBudget = observed.time, int(maxLoadSplitsPerNode*nodeCount-t.usedBudget)
+	t.budgetTime, state.CanSplitForLoad = observed.time, t.usedBudget+1 <= maxLoadSplitsPerNode*nodeCount
 }
 
 // recordShift takes an action with ShiftsLoad that has ended at now. A failed one may have taken effect.

@@ -54,8 +54,8 @@ type State struct {
 	FormatVersion uint32
 	// Policy is the newest that is committed or that a node knows, or nil.
 	Policy *api.ClusterPolicy
-	// LoadSplitBudget is the number of partitions that may be split for their load.
-	LoadSplitBudget int
+	// CanSplitForLoad is set while the budget of such splits has room for one.
+	CanSplitForLoad bool
 }
 
 // findPartition returns nil if the partition has no leader.

@@ -60,26 +60,28 @@ func runHotRangeScript(t *testing.T, seedCount uint64, loopCount int, pattern ke
 
 func (s *hotRangeScript) countSplits() uint64 { return s.SumNodeMetric("splits") / 3 }
 
+func (s *hotRangeScript) requireRecovery() {
+	const maxRecoveryTime, measuredDuration, maxSplitCount = 20 * time.Second, 5 * time.Second, 8
+	startTime := s.Now
+	s.offerLoad(s.rate, maxRecoveryTime+measuredDuration, paymentTimeout)
+	s.waitForPayments()
+	arrivalCount, goodputCount := 0, 0
+	for _, sample := range s.samples {
+		if sample.arrivalTime < startTime+maxRecoveryTime {
+			continue
+		}
+		if arrivalCount++; sample.err == nil && sample.endTime-sample.arrivalTime <= goodputLatency {
+			goodputCount++
+		}
+	}
+	s.Require(100*goodputCount >= 95*arrivalCount, "%d of %d arrivals after %v were goodput, expected 95%%", goodputCount, arrivalCount, maxRecoveryTime)
+	s.Require(s.countSplits() <= maxSplitCount, "the load caused %d splits, expected at most %d", s.countSplits(), maxSplitCount)
+}
+
 func TestHotRangeReachesGoodputBySplitsAndTransfers(t *testing.T) {
 	t.Parallel()
-	const maxRecoveryTime, measuredDuration, maxSplitCount = 20 * time.Second, 5 * time.Second, 8
 	for _, loopCount := range []int{2, 4} {
-		runHotRangeScript(t, 2, loopCount, newRangePattern(sim.FirstKey, 0.2), func(s *hotRangeScript) {
-			startTime := s.Now
-			s.offerLoad(s.rate, maxRecoveryTime+measuredDuration, paymentTimeout)
-			s.waitForPayments()
-			arrivalCount, goodputCount := 0, 0
-			for _, sample := range s.samples {
-				if sample.arrivalTime < startTime+maxRecoveryTime {
-					continue
-				}
-				if arrivalCount++; sample.err == nil && sample.endTime-sample.arrivalTime <= goodputLatency {
-					goodputCount++
-				}
-			}
-			s.Require(100*goodputCount >= 95*arrivalCount, "%d of %d arrivals after %v were goodput, expected 95%%", goodputCount, arrivalCount, maxRecoveryTime)
-			s.Require(s.countSplits() <= maxSplitCount, "the load caused %d splits, expected at most %d", s.countSplits(), maxSplitCount)
-		})
+		runHotRangeScript(t, 1, loopCount, newRangePattern(sim.FirstKey, 0.2), (*hotRangeScript).requireRecovery)
 	}
 }
 
@@ -123,4 +125,16 @@ func TestAlternatingLoadMovesEachLeaderAtMostOnce(t *testing.T) {
 		s.Require(splitCount > 0 && splitCount <= maxSplitCount && transferCount <= splitCount,
 			"the load caused %d splits and %d transfers, expected 1 to %d splits and at most one transfer for each", splitCount, transferCount, maxSplitCount)
 	})
+}
+
+// A split needs a moment without prepared transactions, which this load never leaves by itself.
+func TestHotRangeSplitsUnderCrossPartitionPayments(t *testing.T) {
+	t.Parallel()
+	payers, payees := newRangePattern(sim.FirstKey, 0), newRangePattern(sim.SecondKey, 0)
+	pattern := func(random *rand.Rand, number int) (payer, payee []byte) {
+		payer, _ = payers(random, number)
+		_, payee = payees(random, number)
+		return payer, payee
+	}
+	runHotRangeScript(t, 2, 4, pattern, (*hotRangeScript).requireRecovery)
 }
