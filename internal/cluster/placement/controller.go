@@ -139,7 +139,7 @@ func (c *controller) pauseObservations(observed observation) {
 // executeActions only logs a failure, since the next round plans anew.
 func (c *controller) executeActions(ctx context.Context, actions []Action, observed observation) {
 	errs := platform.RunTasks(ctx, actionTimeout, actions, func(ctx context.Context, index int) error {
-		return c.executeAction(ctx, actions[index], observed)
+		return c.executeAction(ctx, &actions[index], observed)
 	})
 	for index, action := range actions {
 		if c.tracker.recordResult(action, errs[index], platform.FromContext(ctx).GetMonotonicTime()); errs[index] == nil {
@@ -154,7 +154,7 @@ func (c *controller) executeActions(ctx context.Context, actions []Action, obser
 	}
 }
 
-func (c *controller) executeAction(ctx context.Context, action Action, observed observation) (err error) {
+func (c *controller) executeAction(ctx context.Context, action *Action, observed observation) (err error) {
 	switch action.Kind {
 	case ActionDrain:
 		err = c.cluster.Drain(ctx, action.FromID)
@@ -163,7 +163,10 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 	case ActionTransferLeader:
 		_, err = c.cluster.TransferLeader(ctx, action.PartitionID, action.ToID)
 	case ActionSplit:
-		err = c.splitPartition(ctx, action)
+		if action.LoadSplit != nil {
+			return c.splitByLoad(ctx, action)
+		}
+		err = c.splitBySize(ctx, action)
 	case ActionAnnounceFormat:
 		err = c.announceFormat(ctx, action.ToID, action.FormatVersion, observed)
 	case ActionAnnouncePolicy:
@@ -181,16 +184,22 @@ func (c *controller) executeAction(ctx context.Context, action Action, observed 
 	return err
 }
 
-func (c *controller) splitPartition(ctx context.Context, action Action) (err error) {
-	key := []byte(action.SplitKey)
-	if len(key) == 0 {
-		if key, err = c.cluster.FindSplitKey(ctx, action.PartitionID, action.FromID); err != nil {
-			return err
-		}
+func (c *controller) splitBySize(ctx context.Context, action *Action) error {
+	key, err := c.cluster.FindSplitKey(ctx, action.PartitionID, action.FromID)
+	if err == nil {
+		_, err = c.cluster.SplitPartition(ctx, key)
 	}
-	child, err := c.cluster.SplitPartition(ctx, key)
-	if err != nil || action.ToID == 0 || action.ToID == child.LeaderId {
+	return err
+}
+
+// splitByLoad sets action.ToID to the leader of the new partition.
+func (c *controller) splitByLoad(ctx context.Context, action *Action) error {
+	child, err := c.cluster.SplitPartition(ctx, action.LoadSplit.Key)
+	if err != nil {
 		return err
+	}
+	if action.ToID = selectChildLeader(*action, child.Partition.Id); action.ToID == child.LeaderId {
+		return nil
 	}
 	// The split has succeeded, and a later round can repeat the transfer.
 	if _, err := c.cluster.TransferLeader(ctx, child.Partition.Id, action.ToID); err != nil {

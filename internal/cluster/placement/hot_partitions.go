@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -21,22 +22,19 @@ const (
 func (s Settings) respondsToLoad() bool { return s.BalanceAfter <= DefaultSettings().BalanceAfter }
 
 // getLoop returns the loop of n that runs partitionID, or nil if n reports none.
-func (n *node) getLoop(partitionID uint64) *Loop {
+func (n *Node) getLoop(partitionID uint64) *Loop {
 	if len(n.Loops) == 0 {
 		return nil
 	}
 	return &n.Loops[partitionID%uint64(len(n.Loops))]
 }
 
-func (n *node) getRequestRate() (rate float64) {
+func (n *Node) getRequestRate() (rate float64) {
 	for _, loop := range n.Loops {
 		rate += loop.RequestRate
 	}
 	return rate
 }
-
-// getMeanLoopRate requires that n reports its loops.
-func (n *node) getMeanLoopRate() float64 { return n.getRequestRate() / float64(len(n.Loops)) }
 
 // planHotPartitions relieves the overloaded loops whose load comes from a few partitions. It
 // prefers a transfer to a split, which cannot be undone. A node takes part in one action, and
@@ -83,32 +81,40 @@ func (p *planner) planHotTransfer(part *partition) {
 		}
 	}
 	if target != nil {
-		p.addLoadAction(part, target, Action{Kind: ActionTransferLeader})
+		p.addAction(Action{Kind: ActionTransferLeader, PartitionID: part.Id, FromID: part.LeaderID, ToID: target.ID, ShiftsLoad: true})
+		part.hasAction, part.leader.HasStaleLoad, target.HasStaleLoad = true, true, true
 	}
 }
 
-// planHotSplit gives the new partition to the least loaded node. Its ID, and so its loop, is not known yet.
 func (p *planner) planHotSplit(part *partition) (isPlanned bool) {
-	from, loopRate := part.leader, part.leader.getLoop(part.Id).RequestRate
-	if part.LoadSplitKey == "" || part.HasFailedLoadSplit || from.HasStaleLoad || part.RequestRate < minSplitShare*loopRate {
-		return false
-	}
-	relievers := slices.DeleteFunc(part.listRelievers(), func(n *node) bool {
-		return !slices.ContainsFunc(n.Loops, func(loop Loop) bool { return !loop.IsSaturated && loop.RequestRate <= maxSpareShare*loopRate })
+	loopRate, relievers := part.leader.getLoop(part.Id).RequestRate, part.listRelievers()
+	hasSpareLoop := slices.ContainsFunc(relievers, func(n *node) bool {
+		return slices.ContainsFunc(n.Loops, func(loop Loop) bool { return !loop.IsSaturated && loop.RequestRate <= maxSpareShare*loopRate })
 	})
-	if len(relievers) == 0 {
+	if !hasSpareLoop || part.LoadSplitKey == "" || part.HasFailedLoadSplit || part.leader.HasStaleLoad || part.RequestRate < minSplitShare*loopRate {
 		return false
 	}
-	target := slices.MinFunc(relievers, func(a, b *node) int { return cmp.Compare(a.getMeanLoopRate(), b.getMeanLoopRate()) })
-	if childRate := part.RequestRate / 2 / float64(len(target.Loops)); target.getMeanLoopRate()+childRate > from.getMeanLoopRate() {
-		target = from
+	split := &LoadSplit{Key: []byte(part.LoadSplitKey), ChildRate: part.RequestRate / 2}
+	for _, n := range relievers {
+		split.Candidates, n.HasStaleLoad = append(split.Candidates, n.Node), true
 	}
-	p.addLoadAction(part, target, Action{Kind: ActionSplit, SplitKey: part.LoadSplitKey})
+	p.addAction(Action{Kind: ActionSplit, PartitionID: part.Id, FromID: part.LeaderID, LoadSplit: split, ShiftsLoad: true})
+	part.hasAction = true
 	return true
 }
 
-func (p *planner) addLoadAction(part *partition, target *node, action Action) {
-	action.PartitionID, action.FromID, action.ToID, action.ShiftsLoad = part.Id, part.LeaderID, target.ID, true
-	p.addAction(action)
-	part.hasAction, part.leader.HasStaleLoad, target.HasStaleLoad = true, true, true
+// selectChildLeader returns the candidate of action on which the loop of childID has the least load. That
+// loop is known only after the split, and a wrong transfer would last for TransferCooldown.
+func selectChildLeader(action Action, childID uint64) (nodeID uint64) {
+	getCost := func(n Node) []float64 {
+		loop, nodeRate := n.getLoop(childID), n.getRequestRate()
+		cost := []float64{loop.RequestRate, nodeRate / float64(len(n.Loops))}
+		if n.ID == action.FromID && loop == n.getLoop(action.PartitionID) {
+			cost[0] -= action.LoadSplit.ChildRate
+		} else if loop.IsSaturated {
+			cost[0] = math.Inf(1)
+		}
+		return cost
+	}
+	return slices.MinFunc(action.LoadSplit.Candidates, func(a, b Node) int { return slices.Compare(getCost(a), getCost(b)) }).ID
 }

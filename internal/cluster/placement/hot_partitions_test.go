@@ -24,7 +24,7 @@ func newHotModel(t *testing.T, otherRate float64, rates ...float64) *model {
 }
 
 func TestHotPartitionIsMovedOrSplit(t *testing.T) {
-	split := []Action{{Kind: ActionSplit, PartitionID: 1, FromID: 1, ToID: 3, SplitKey: "key", ShiftsLoad: true}}
+	split := []Action{{Kind: ActionSplit, PartitionID: 1, FromID: 1, ToID: 3, ShiftsLoad: true}}
 	testCases := []struct {
 		name      string
 		rates     []float64
@@ -50,6 +50,11 @@ func TestHotPartitionIsMovedOrSplit(t *testing.T) {
 			testCase.change(m)
 		}
 		actual := slices.DeleteFunc(Plan(m.State, m.settings), func(action Action) bool { return action.IsBalancing })
+		for index, action := range actual {
+			if action.LoadSplit != nil {
+				actual[index].ToID, actual[index].LoadSplit = selectChildLeader(action, 17), nil
+			}
+		}
 		if !slices.Equal(actual, testCase.expected) {
 			t.Errorf("%s: the plan is %+v, expected %+v", testCase.name, actual, testCase.expected)
 		}
@@ -74,5 +79,18 @@ func TestLoadThatKeepsMovingExhaustsSplitBudget(t *testing.T) {
 	}
 	if expected := nodeCount * (maxLoadSplitsPerNode + hourCount); splitCount < expected-1 || splitCount > expected {
 		t.Errorf("%d hours caused %d splits, expected %d", hourCount, splitCount, expected)
+	}
+}
+
+func TestChildGoesToNodeWithRoomOnItsLoop(t *testing.T) {
+	action := Action{PartitionID: 1, FromID: 1, LoadSplit: &LoadSplit{ChildRate: 500, Candidates: []Node{
+		{ID: 1, Loops: []Loop{{RequestRate: 100}, {RequestRate: 1000, IsSaturated: true}}},
+		{ID: 2, Loops: []Loop{{RequestRate: 200}, {RequestRate: 600}}},
+		{ID: 3, Loops: []Loop{{RequestRate: 900}, {RequestRate: 300}}},
+	}}}
+	for childID, expected := range map[uint64]uint64{2: 1, 3: 3} {
+		if actual := selectChildLeader(action, childID); actual != expected {
+			t.Errorf("partition %d goes to node %d, expected %d", childID, actual, expected)
+		}
 	}
 }

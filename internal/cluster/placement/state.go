@@ -161,7 +161,7 @@ const (
 	ActionMoveReplica    ActionKind = "move_replica"    // PartitionID, FromID, ToID
 	ActionRemoveReplica  ActionKind = "remove_replica"  // PartitionID, FromID
 	ActionTransferLeader ActionKind = "transfer_leader" // PartitionID, FromID, ToID
-	ActionSplit          ActionKind = "split"           // PartitionID, its leader FromID, and for its load SplitKey and the new leader ToID
+	ActionSplit          ActionKind = "split"           // PartitionID, its leader FromID, and LoadSplit
 	ActionRemoveNode     ActionKind = "remove_node"     // FromID
 	ActionRaiseFormat    ActionKind = "raise_format"    // FormatVersion
 	ActionAnnounceFormat ActionKind = "announce_format" // ToID, FormatVersion
@@ -176,10 +176,19 @@ type Action struct {
 	FormatVersion             uint32
 	// IsBalancing marks an action that waits until its cause has lasted for BalanceAfter.
 	IsBalancing bool
-	// SplitKey is empty for a split by size.
-	SplitKey string
+	// LoadSplit is nil for a split by size.
+	LoadSplit *LoadSplit
 	// ShiftsLoad marks the transfer or split of a partition with a RequestRate.
 	ShiftsLoad bool
+}
+
+// LoadSplit describes the split of a hot partition.
+type LoadSplit struct {
+	Key []byte
+	// ChildRate is the expected Partition.RequestRate of the new partition.
+	ChildRate float64
+	// Candidates may lead it. They include the leader of its parent.
+	Candidates []Node
 }
 
 // LogValue implements slog.LogValuer, with the fields that the action uses.

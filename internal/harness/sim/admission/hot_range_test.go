@@ -81,7 +81,7 @@ func (s *hotRangeScript) requireRecovery() {
 func TestHotRangeReachesGoodputBySplitsAndTransfers(t *testing.T) {
 	t.Parallel()
 	for _, loopCount := range []int{2, 4} {
-		runHotRangeScript(t, 1, loopCount, newRangePattern(sim.FirstKey, 0.2), (*hotRangeScript).requireRecovery)
+		runHotRangeScript(t, 2, loopCount, newRangePattern(sim.FirstKey, 0.2), (*hotRangeScript).requireRecovery)
 	}
 }
 
