@@ -132,3 +132,37 @@ nodes in recovery would also have hidden them, but lets a wiped voter recover fr
 
 A move whose source and destination both die could not end, since a descriptor has one leaving
 replica. The leader now removes a dead leaving learner at once.
+
+## Unequal disks
+
+A node's fill is the weight of its replicas divided by its share of the mean volume. A replica weighs its rows, but at least
+64 MiB, so a cluster with little data still balances counts. Free space was rejected as the measure: it lags behind a move by a
+compaction, and other files would make replicas flee. In the model, volumes of 1, 2 and 4 TiB, of 1 and 8 TiB, and partitions of
+1 and 8 units all end within a ratio of 1.25 in each zone. On real processes, six nodes with 2 GiB and one with 4 GiB ended with 46 and 84 replicas.
+
+## The speed of a repair
+
+Waiting for the best destination keeps a copyset together, but the best one for every partition was the new, empty node. A lost replica
+now takes an idle node of equal policy cost, within the limit of 14 peers. The price is that some data is copied twice: 266 moves instead
+of 150 for a dead node and its replacement among 60. At 1,000 nodes a round lasts over 10 s, in which four moves per node leave the links idle,
+so a partition now counts as the fraction of a move that it needs at 128 MiB/s. The limit of 256 moves per round grows with the node count.
+
+`BenchmarkRepair` has 1,000 nodes, 300,000 partitions of 125 to 500 MiB, links of 200 MB/s and rounds of 13 s. The limit is what the busiest sender needs.
+
+| Event | Limit | Before | After | Receivers before, after | Slowest plan |
+|---|---|---|---|---|---|
+| Dead node | 230 s | 587 s | 230 s | 5, 13 | 0.7 s |
+| Dead node and its replacement | 230 s | 2,921 s | 231 s | 1, 12 | 0.9 s |
+| Lost zone of 200 nodes | 906 s | Not finished | 909 s | 789 | 3.2 s |
+
+The changes were not measured separately. The model omits the cost of observing, and a receiver's limit of eight transfers. Half of the planning
+time was leader balancing, which retried every node in every pass. A single node's repair is limited by its ten peers, which alone have its data.
+
+## A review of the region rules
+
+| Suspicion | Result |
+|---|---|
+| A replaced machine stays an unreachable member, so the next death in a zone of three counts as an outage | Confirmed: that node was never replaced. Members without replicas no longer count |
+| Growth to five while the spare nodes of two regions restart | Confirmed: three of five voters in one region. Growth now waits |
+| Repairs stop in a local minimum | Not in 3,000 random clusters with deaths, joins and policy changes |
+| A replacement while the better nodes restart gives a region a majority | By design, until the next repair. The dead replica counted for nothing before |

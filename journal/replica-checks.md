@@ -35,3 +35,9 @@ cursor in the controller would restart with each change of the metadata leader, 
 
 - A block in Pebble's cache or the page cache is not read from the disk.
 - The log, the retained log and the node's own keys are not read.
+
+## Measurements
+
+Three nodes and the driver shared three CPUs of a busy machine. A check of 1.1 GB on all replicas took 8.6 to 8.8 s. Payments at 2,000/s
+had a p99 of 15.5, 15.2 and 16.1 ms during it, and 15.5, 16.7 and 11.0 ms in the runs between. An idle partition first took 0.6 s, since
+followers learned of the entry's commit only with a heartbeat. Announcing it cut 17 empty partitions from 3.6 s to 0.2 s.
