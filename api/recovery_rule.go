@@ -52,14 +52,14 @@ func ListPossibleVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) (vot
 // QuorumPolicy.GetMaxLostCount of them are tolerated.
 // The entries of a sole voter are on its successor once that knows of its own promotion.
 //
-// A voter that has dropped the last write of its log is lost too, beside that many of which one
-// has not recovered: an entry may have been in that write and on those voters only. Dropped writes
+// A voter that has dropped the last write of its log is lost too, beside a lost one that
+// has not recovered: an entry may have been in such writes and on lost voters only. Dropped writes
 // alone are no loss, since a power loss may tear them on all voters.
 func FindLostVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) []uint64 {
 	isIntact := func(id uint64) bool { return logs[id] != nil && !logs[id].GetMarked() }
 	lostIDs := slices.DeleteFunc(ListPossibleVoters(newest, logs), isIntact)
 	maxLostCount := DeriveQuorumPolicy(newest, logs).GetMaxLostCount()
-	if len(lostIDs) >= maxLostCount && slices.ContainsFunc(lostIDs, func(id uint64) bool { return logs[id] == nil || logs[id].IsRecovering }) {
+	if slices.ContainsFunc(lostIDs, func(id uint64) bool { return logs[id] == nil || logs[id].IsRecovering }) {
 		lostIDs = slices.DeleteFunc(ListPossibleVoters(newest, logs), func(id uint64) bool { return isIntact(id) && !logs[id].HasDroppedTail })
 	}
 	hasCandidate := slices.ContainsFunc(newest.Voters, func(id uint64) bool { return isIntact(id) && logs[id].IsVoter })

@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
 )
 
 // copyStoppedNode skips the test on a file system that gives files no identity.
@@ -191,4 +194,37 @@ func TestDamagedLastWriteLosesNoCommit(t *testing.T) {
 	c.replaceDataDirectory(1, original)
 	c.requireSuccess(c.Restart(1))
 	c.requireRows(expected)
+}
+
+// Only nodes 1 to 3 of five have the commit when the disks of nodes 2 and 3 damage it.
+func TestTwoDamagedLastWritesOfFiveVotersLoseNoCommit(t *testing.T) {
+	for name, isWiped := range map[string]bool{"absent node": false, "empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startLocalCluster(t.Context(), t, testTimeout, localcluster.Options{NodeCount: 5, Policy: &api.ClusterPolicy{ReplicaCount: 5}})
+			c.attachToCluster()
+			c.commitRows(rows{"alice": "old"})
+			c.requireSuccess(errors.Join(c.Kill(4), c.Kill(5)))
+			expected := rows{"alice": "value of the last write"}
+			c.commitRows(expected)
+			c.requireSuccess(errors.Join(c.Kill(1), c.Kill(2), c.Kill(3)))
+			c.damageLastWrite(2, expected["alice"])
+			c.damageLastWrite(3, expected["alice"])
+			original := c.replaceDataDirectory(1, t.TempDir())
+			c.requireSuccess(errors.Join(c.Restart(2), c.Restart(3), c.Restart(4), c.Restart(5)))
+			if isWiped {
+				c.requireSuccess(c.Restart(1))
+				c.waitForReadError("alice", "nodes [1] have lost their data, and nodes [2 3] the last write of their logs")
+				c.requireSuccess(c.Kill(1))
+			} else {
+				// The remedy appears once node 1 counts as dead, long after a recovery could have omitted it.
+				c.waitUntil("node list asks for node 1", func() bool {
+					c.waitForReadError("alice", "")
+					return strings.Contains(c.runCommand("node", "list"), "--lost-nodes 1")
+				})
+			}
+			c.replaceDataDirectory(1, original)
+			c.requireSuccess(c.Restart(1))
+			c.requireRows(expected)
+		})
+	}
 }

@@ -20,6 +20,7 @@ Runs lasted 25 to 200 s, with switches throughout, and in most also splits, move
 |---|---|
 | [A child partition waited for a dead fifth voter](bugs/five-voters-keep-outdated-recovery-replies.md) | A random run, in which the wait for service without the dead node timed out |
 | [An omitted voter was never compared](bugs/omitted-voter-is-never-compared.md) | Reading. Random runs with two old disks had passed, since they restarted all five nodes |
+| [Two damaged last writes of five voters lost a commit](bugs/two-damaged-writes-of-five-voters-lose-commit.md) | Reading. The power losses of the random runs damage no synced write |
 | [`verify` took another cluster's token](bugs/verify-takes-token-of-another-cluster.md) | The history of one failed run |
 
 A killed node is also [detected later](io-path.md) with asynchronous I/O. `bench failover --faults kill,pause --accounts 5000 --background-rate 300 --transactions 100`,
@@ -56,4 +57,4 @@ The longer pauses are within the documented 700 ms, and their cause was not soug
 
 ## Not tried
 
-Clones beside receipts, an outage of the metadata partition around a stop, clock skew, TLS, S3, and damaged log tails with five voters other than those that a power loss leaves.
+Clones beside receipts, an outage of the metadata partition around a stop, clock skew, TLS and S3.
