@@ -14,6 +14,9 @@ import (
 // what the Go client has pending.
 const maxPendingAcquireCount = 16
 
+// maxExpiryInterval is the time between the answers without a permit of a loop that serves few.
+const maxExpiryInterval = time.Millisecond
+
 // Call is an unanswered api.AcquirePermits.
 type Call interface {
 	GetRequest() *api.Request
@@ -95,7 +98,7 @@ func (w *Window) insertRequest(requests *[]acquireRequest, c acquireRequest) {
 func (w *Window) serveRequests(requests *[]acquireRequest, freeCount int, timeout time.Duration) {
 	share, answeredCount := max(freeCount/max(len(*requests), 1), minGrantCount), 0
 	for _, c := range *requests {
-		if freeCount <= 0 && w.loop.Now()-c.arrivalTime < timeout {
+		if freeCount <= 0 && (w.loop.Now()-c.arrivalTime < timeout || !w.takeExpiry()) {
 			break
 		}
 		if !c.source.isStale {
@@ -127,4 +130,15 @@ func (w *Window) serveRequests(requests *[]acquireRequest, freeCount int, timeou
 		}
 	}
 	*requests = slices.Delete(*requests, 0, answeredCount)
+}
+
+// takeExpiry spaces the answers without a permit, to one per used permit while many are due. Thousands at
+// once would stall the loop, and their clients would all ask again together.
+func (w *Window) takeExpiry() (isAllowed bool) {
+	now, interval := w.loop.Now(), min(w.getShareInterval(1), maxExpiryInterval)
+	if w.expiryTime = max(w.expiryTime, now-time.Duration(w.minSize)*interval); w.expiryTime+interval > now {
+		return false
+	}
+	w.expiryTime += interval
+	return true
 }

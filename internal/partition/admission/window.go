@@ -82,6 +82,8 @@ type Window struct {
 	// grantTime is when requests was last served or empty.
 	grantTime time.Duration
 	hasTimer  bool
+	// expiryTime is the time up to which takeExpiry has allowed answers.
+	expiryTime time.Duration
 	// roomTime is when the window last had room, and applyTime when a proposal was last applied.
 	roomTime, applyTime time.Duration
 	overload            overloadDetector
