@@ -1,8 +1,8 @@
 # Admission by active transactions, and pushed leader changes
 
 With 3,000 clients at ten times the capacity, goodput is a third, and almost nothing with deadlines of 1 s.
-Neither is in the product. Pushed leader changes (`drafts/pushed-leader-changes.patch`) never ran on real processes. The new admission rule gained no goodput there,
-and broke tests (`drafts/admission-node-queue.patch`). Both need `drafts/admission-fields.patch` first, and then `go generate ./api`.
+The admission rule below gained no goodput, and broke tests. Its patch and that of the pushed leader changes are in `journal/drafts/` of
+commit 50f2f991. The latter entered the product in 0bf3b501. `renewed-permits.md` continues both.
 
 All timed figures are single runs of `bench overload --duration 4s --hot-payee-rate 5 --flood-concurrency 0`, on
 six CPUs of a shared machine for three nodes and the driver. 10,000 clients exceeded the limit of open files.
