@@ -12,7 +12,7 @@ const (
 	cpuSampleInterval = 250 * time.Millisecond
 	// idleSampleInterval replaces it for a node that writes nothing to its log, and has run or waited
 	// for less than the inverse of idleDivisor of its time. Each sample reads a file per thread, which
-	// would be a fifth of that node's CPU time (journal/steady-state.md).
+	// would be an eighth of that node's CPU time (journal/steady-state.md).
 	idleSampleInterval, idleDivisor = 2 * time.Second, 10
 	// minDeniedDivisor is the inverse of the least part of its time that a starved node waits for a CPU.
 	minDeniedDivisor = 3
