@@ -43,8 +43,9 @@ That is 16 ms of CPU per MB: 31% scan, 37% zstd on nearly random values, and mos
 | 6,000 payments/s, not paced | 16, 25, 20 | 66, 60, 51 |
 | 6,000 payments/s, copying a fifth of the time | 35, 19, 26 | 50, 34, 72 |
 | 5,000 payments/s, the same | 16, 20, 15 | 38, 37, 30 |
+| 5,000 payments/s, two tasks per node that each copy a tenth of the time | 26, 15, 12 | 31, 39, 42 |
 
-The archive without a base copy had 41, 21 and 26 ms in the last series. The target of 1.5 times is missed here. It has not been measured with cores of their own for the nodes, nor since each node has two tasks at a tenth of the time.
+The archive without a base copy had 41, 21 and 26 ms in the third series, and 19, 25 and 75 ms in the fourth. The target of 1.5 times is missed here: the paced copy adds about 17% to the CPU time of the nodes, on CPUs that are already 80% busy. It has not been measured with cores of their own for the nodes.
 
 A restore of those rows took 5.7 s on one node, and 7.8 s on three that shared three CPUs. Applying the entries and flushing the engine dominate. A replay of 454,392 payments took 5.7 s on one node, a third of its CPU time in the memtable of the temporary store.
 
