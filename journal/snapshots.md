@@ -94,3 +94,9 @@ so 100 MB/s each takes all the rest. Both targets together need a sender that do
 |---|---|
 | Ingest the sender's bottom-level tables | Pebble ingests only tables without sequence numbers or blob references, and iterates the other levels alone only if the bottom is on shared storage |
 | Send the files of a checkpoint of the range, and let the receiver merge them | The most promising, at an estimated 1 ms per MB for the sender. It needs a flush per snapshot, an offer that waits for the checkpoint's applied index, a second wire format, and space for two copies on the receiver |
+
+## At light load
+
+With 5 million accounts, 750 payments/s, and all nodes and the driver on three CPUs of a busy machine, three rebuilds reached 178, 139 and
+136 MB/s, with p99s of 1.6, 1.2 and 0.3 times the control. The profile of `BenchmarkSnapshot` is flat: system calls have 11%, copies 9%, and nothing
+else over 4%. Nothing was changed.
