@@ -281,12 +281,9 @@ func (n *Node) updateMonitoredPeers() {
 	if n.monitoredVersions == [2]uint64{n.replicas.GetDescriptorVersion(), directoryVersion} {
 		return
 	}
-	partitions, descriptorVersion := n.replicas.ListDescriptors()
+	peerIDs, descriptorVersion := n.replicas.ListReplicaNodes()
 	n.monitoredVersions = [2]uint64{descriptorVersion, directoryVersion}
-	peerIDs := listGossipNeighbours(n.id, n.directory.ListNodes(), n.view)
-	for _, descriptor := range partitions {
-		peerIDs = append(append(peerIDs, descriptor.Voters...), descriptor.Learners...)
-	}
+	peerIDs = append(peerIDs, listGossipNeighbours(n.id, n.directory.ListNodes(), n.view)...)
 	slices.Sort(peerIDs)
 	n.detector.SetMonitored(slices.Compact(peerIDs), n.loop.Now())
 }

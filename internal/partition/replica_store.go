@@ -205,6 +205,11 @@ func (s *ReplicaStore) ListDescriptors() (partitions []*api.Descriptor, version 
 	return s.claims.ListDescriptors()
 }
 
+// ListReplicaNodes returns the nodes that share a partition with this one, and the version of ListDescriptors.
+func (s *ReplicaStore) ListReplicaNodes() (nodeIDs []uint64, version uint64) {
+	return s.claims.ListReplicaNodes()
+}
+
 // GetDescriptorVersion returns the version of ListDescriptors.
 func (s *ReplicaStore) GetDescriptorVersion() uint64 { return s.claims.GetDescriptorVersion() }
 

@@ -51,6 +51,24 @@ func (t *Table) ListDescriptors() (partitions []*api.Descriptor, version uint64)
 	return partitions, t.version
 }
 
+// ListReplicaNodes returns the nodes that the descriptors name, in ID order, and the version of ListDescriptors.
+func (t *Table) ListReplicaNodes() (nodeIDs []uint64, version uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	addNodes := func(ids []uint64) {
+		for _, id := range ids {
+			if index, found := slices.BinarySearch(nodeIDs, id); !found {
+				nodeIDs = slices.Insert(nodeIDs, index, id)
+			}
+		}
+	}
+	for _, partition := range t.descriptors {
+		addNodes(partition.Voters)
+		addNodes(partition.Learners)
+	}
+	return nodeIDs, t.version
+}
+
 // GetDescriptorVersion returns the version of ListDescriptors.
 func (t *Table) GetDescriptorVersion() uint64 {
 	t.mutex.Lock()
