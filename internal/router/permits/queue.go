@@ -1,6 +1,7 @@
 package permits
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -211,18 +212,19 @@ func (l *remoteLoop) hasLastingOverload(now time.Duration) bool {
 	return int64(now) < l.overloadEndTime.Load()
 }
 
-// isRequestQueued reports whether the loop holds an AcquirePermits. If not, its last report may be outdated.
-func (l *remoteLoop) isRequestQueued(now time.Duration) bool {
-	freshTime := time.Duration(l.freshTime.Load())
-	return freshTime != 0 && now-freshTime >= silenceInterval
+// getFreshWait returns for how long the loop has held the fresh queue's AcquirePermits, or 0.
+func (l *remoteLoop) getFreshWait(now time.Duration) time.Duration {
+	return now - cmp.Or(time.Duration(l.freshTime.Load()), now)
 }
 
 // checkQueueLength refuses a new call, which may wait for maxWait, if the queue must stay short.
 func (l *remoteLoop) checkQueueLength(now, maxWait time.Duration) (err error) {
 	switch count := l.fresh.count.Load() + l.joiningCount.Load(); {
-	case count > 0 && l.hasLongQueue.Load() && l.hasLastingOverload(now) && l.isRequestQueued(now):
-		// One waiter uses the client's turn. The others would only cost it their wakeups.
+	// In a long queue, one waiter uses the client's turn. The others would only cost it their wakeups.
+	case count > 0 && l.hasLongQueue.Load() && l.hasLastingOverload(now) && l.getFreshWait(now) >= silenceInterval:
 		err = errLastingOverload
+	case count > 0 && l.hasLongQueue.Load() && l.getFreshWait(now) > max(maxWait, silenceInterval):
+		err = errLatePermit
 	case count < shortQueueLength:
 		return nil
 	case l.hasLastingOverload(now) && l.isNewestFirst(now):
@@ -383,7 +385,10 @@ func (q *permitQueue) pushWaiter(w *permitWaiter) {
 	}
 	l, isFirst := q.loop, q.count.Add(1) == 1
 	if l.table.waiterCount.Add(1); !l.isRequesting {
-		l.isRequesting = true
+		if l.isRequesting = true; w.joinTime-time.Duration(l.answerTime.Load()) > 2*maxFreshWait {
+			// The client has not needed the loop since its last report.
+			l.overloadEndTime.Store(0)
+		}
 		l.table.platform.Go(l.requestPermits)
 	} else if isFirst && l.requester != nil {
 		l.requester.mailbox.Wake()

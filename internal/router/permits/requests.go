@@ -82,6 +82,7 @@ func (l *remoteLoop) runRequester() (isEmpty bool) {
 func (r *requester) close() {
 	r.loop.mutex.Lock()
 	if r.loop.requester == r {
+		r.loop.freshTime.Store(0)
 		r.loop.requester = nil
 	}
 	r.loop.mutex.Unlock()
@@ -113,11 +114,7 @@ func (r *requester) planRequest(now time.Duration) (request *api.Request, queue 
 // lacksSpareCapacity reports whether the fresh calls are in a long queue of clients, so that a
 // request for the stale ones would only add to the load.
 func (r *requester) lacksSpareCapacity(now time.Duration) bool {
-	return r.pendingCounts[freshIndex] > 0 && (r.loop.hasLongQueue.Load() || r.getFreshWait(now) >= maxSilence)
-}
-
-func (r *requester) getFreshWait(now time.Duration) time.Duration {
-	return now - time.Duration(r.loop.freshTime.Load())
+	return r.pendingCounts[freshIndex] > 0 && (r.loop.hasLongQueue.Load() || r.loop.getFreshWait(now) >= maxSilence)
 }
 
 func (r *requester) restartFreshWait(now time.Duration) {
@@ -153,7 +150,7 @@ func (r *requester) handleSilence(now time.Duration) (delay time.Duration) {
 		}
 		return min(watchTime, max(r.demotionTime, now+windowQueryDelay)) - now
 	}
-	switch silence := r.getFreshWait(now); {
+	switch silence := r.loop.getFreshWait(now); {
 	case silence < windowQueryDelay:
 		return windowQueryDelay - silence
 	case !r.isWindowQueried:
