@@ -60,3 +60,32 @@ func TestManyClientsKeepGoodputInOverloadAndRecover(t *testing.T) {
 		}
 	}
 }
+
+func TestManyClientsLeaveNoOutcomeUnknownAtShortDeadline(t *testing.T) {
+	t.Parallel()
+	runOverloadScript(t, paymentKind{isOneShot: true, isCrossPartition: true}, 30, func(s *overloadScript) {
+		const duration = 4 * time.Second
+		capacity := s.measureCapacity()
+		startTime := s.Now
+		s.offerLoad(10*capacity, duration, time.Second)
+		s.waitForPayments()
+		s.requireOnlyRefusals()
+		goodput := s.getGoodput(startTime, duration)
+		s.Require(goodput >= 0.9*capacity, "goodput is %.0f/s, expected at least 90%% of the capacity of %.0f/s", goodput, capacity)
+	})
+}
+
+func TestBurstFromManyClientsAfterOverloadCommitsCompletely(t *testing.T) {
+	t.Parallel()
+	runOverloadScript(t, paymentKind{}, manyClientCount/3, func(s *overloadScript) {
+		capacity := s.measureCapacity()
+		s.offerLoad(4*capacity, 4*time.Second, paymentTimeout)
+		s.SleepFor(2500 * time.Millisecond)
+		startTime := s.Now
+		for range int(3 * capacity) {
+			s.startPayment(paymentTimeout, nil)
+		}
+		s.waitForPayments()
+		s.requireCommits(startTime, 8*time.Second)
+	})
+}
