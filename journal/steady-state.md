@@ -38,7 +38,7 @@ Appends, heartbeats and their answers to one node are records of one `raft_frame
 allocated: it is copied, because one entry of a quiet partition would otherwise keep a whole frame alive. Rejections, changes of members, appends over
 32 KiB and messages with a history or a list of nodes keep the earlier envelope, as do all messages before format version 4.
 
-The simulator shows its filters the single messages, and delivers the frame whole unless one is blocked. It fails a frame before the activation.
+The simulator shows its filters the single messages, and delivers the frame whole unless one is blocked. It fails a frame before the activation, which the random seeds did not reach and `TestFormatVersionRisesOnlyWithAllMembers` does.
 
 **A mistake.** The outbox first kept each node's sender. That bypassed the gate that silences a node, which acts in `GetSender`.
 
@@ -58,6 +58,8 @@ With all changes of the same day, also those to rows and sockets, against 702112
 
 | Layout | 702112f | Now |
 |---|---|---|
+| 150 partitions | 197, 203, 176 | 141 at 9% steal, 128, 116 |
+| 1,500 partitions | 296, 349, 317 | 162, 166 at 7% steal, 163 |
 | `--rate 750`, 150 partitions | 1,607, 1,602, 1,521 | 941, 931, 904 |
 | A small fleet: `--nodes 12 --partitions 600 --cross-partition 0.8 --accounts 400000`, all on five CPUs | 654, 627, 689 | 387, 400, 417 |
 
