@@ -98,11 +98,12 @@ hundreds of payments, so they are paced by bytes. The figures are the p99 of pay
 | | Payroll | Scan | Delete |
 |---|--:|--:|--:|
 | Normal priority | 22.6 | 9.5 | 23.6 |
-| Batch | 10.5 to 10.9 | 10.5 to 10.9 | 10.5 to 10.9 |
-| Batch, with the default write buffer of 256 KiB instead of 16 | 25.0 | 15.9 | 28.5 |
+| Batch | 25.0 | 15.9 | 28.5 |
+| Batch, with a write buffer of 16 KiB instead of 256 (all three) | 10.5 to 10.9 | | |
+| Batch, with a flush per 512 rows of large records (kept; all three) | 10.3 to 13.2 | | |
 
 The wrong guess was that the rate decides. At 1 MB/s and at 500 KB/s the p99 was the same, because each flush of the write buffer
-stalls the loop, and batch work makes flushes frequent enough to count. A flush in steps would mend that.
+stalls the loop, and batch work makes flushes frequent enough to count. Payments have few rows, and keep the whole buffer.
 
 On processes (`bench batch --server-cores 1 --duration 8s`, one CPU per node), the control's own p99 varied from 6 to 32 ms with the shared disk.
 
@@ -113,6 +114,9 @@ On processes (`bench batch --server-cores 1 --duration 8s`, one CPU per node), t
 
 The targets of 1.5 and 2 are thus not shown. The second batch run had 6% steal time. The status phase is the same in both rows, but follows twice as
 many rows in the first; why it then had a p99 of 220 ms was not traced.
+
+With the short flushes, three runs had 1.19, 1.18 and 1.07 for the payroll and 1.8, 2.2 and 4.7 for the delete, but only the last had under 5% steal time.
+In the delete phase a one-core node spent 14% of its time reading the replaced rows on its loop, and 11% in compactions. Neither is paced.
 
 A status query first waited behind a callback that queued it. As urgent work that delayed a commit by 300 ms, and as bulk work it
 let 9 queries through in 400 ms. The reader now queues it directly.

@@ -120,6 +120,9 @@ func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int6
 		p.Rows.journal.recordUnknownKeys()
 		p.describeCommittedOwner(record)
 	}
+	if len(record.Writes) >= minBulkRowCount {
+		p.store.bulkRowCount += len(record.Writes)
+	}
 	for index := p.entryPosition; index < len(record.Writes); index++ {
 		p.logWrite(record, record.Writes[index], timestamp)
 		p.Rows.resolveIntentAtKey(record.Writes[index].Key)

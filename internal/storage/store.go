@@ -32,6 +32,8 @@ type Store struct {
 	rowKey []byte
 	// bufferedBytes were added since the last flush, which left deferredBytes.
 	bufferedBytes, deferredBytes int
+	// bulkRowCount of the buffered rows are from records with at least minBulkRowCount.
+	bulkRowCount int
 	// deletedSpans apply after writes. Reads do not see them, so the entry that
 	// adds one ends with a flush.
 	deletedSpans []engine.Span
@@ -91,13 +93,17 @@ func (s *Store) flushExcept(isDeferred func(*Partition) bool) {
 	if s.deferredBytes = len(kept.data); len(kept.writes) > 0 {
 		s.writes = kept
 	}
-	s.bufferedBytes, s.deletedSpans, s.modified = 0, nil, deferred
+	s.bufferedBytes, s.bulkRowCount, s.deletedSpans, s.modified = 0, 0, nil, deferred
 }
+
+// A flush stalls the loop for about a microsecond per row. Transactions with many rows would make long
+// flushes so frequent that they set the 99th percentile of payments, and they gain nothing from the buffer.
+const minBulkRowCount, maxBulkRowCount = 16, 512
 
 // endEntry flushes a full buffer. A partition that is receiving a handoff waits for
 // the takeover, so that the chunks are never written.
 func (s *Store) endEntry() {
-	isFull := s.bufferedBytes >= s.bufferLimit
+	isFull := s.bufferedBytes >= s.bufferLimit || s.bulkRowCount >= maxBulkRowCount
 	if len(s.deletedSpans) > 0 || isFull && s.deferredBytes >= maxDeferredFactor*s.bufferLimit {
 		s.Flush()
 	} else if isFull {

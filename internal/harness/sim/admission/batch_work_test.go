@@ -86,7 +86,7 @@ func TestBatchWorkSparesPayments(t *testing.T) {
 	t.Parallel()
 	const rate, maxRatio = 1000, 1.5
 	for _, priority := range []api.Priority{api.PriorityNormal, api.PriorityBatch} {
-		runConfiguredOverloadScript(t, newShortFlushConfig(), paymentKind{}, 1, func(s *overloadScript) {
+		runOverloadScript(t, paymentKind{}, 1, func(s *overloadScript) {
 			s.setSlowdown(2)
 			control, worst := s.measureP99(rate, func() bool { return true }), time.Duration(0)
 			for _, work := range []struct {
