@@ -20,12 +20,15 @@ After the loss of two of three zones, `partition recover` resumed 1,148 of 9,000
 
 ## Measurements
 
-Nine nodes in three zones on five shared cores, with a load average of 90 to 160 on 32. Six nodes are killed. One run each, with empty partitions.
+Nine nodes in three zones on five shared cores, with a load average of 90 to 160 on 32. Six nodes are killed. The partitions are empty.
 
 | Partitions | Until all serve | With the report |
 |---|---|---|
-| 9,000 | About 9 s | 19 s |
+| 9,000 | About 9 s | 19 s, and 12 s at a load of 60 |
 | 30,000 | About 60 s | 112 s and 106 s |
+| 30,000, at a load of 45 to 60 | 63 and 59 s | 98 and 90 s |
+| The same without copying the descriptors in each tick | 58 s | 94 s |
 
+The three survivors used all five cores. The last partition resumes 10 s before the command has confirmed that all serve.
 The rate fell from 2,000 to 700 partitions a second. No function dominated a node's profile: 35% was garbage collection, and 6% the list
 of monitored peers, which each tick rebuilt from 10,000 descriptors.
