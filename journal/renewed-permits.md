@@ -36,7 +36,7 @@ their number adapts: a withheld renewal lowers it, and a grant raises it. Every 
 | Renewals, one task per loop, no request for stale permits behind a long queue | 1,000 clients, factor 10: the median latency fell from 410 to 200 ms, and recovery from 850 to 650 ms. The ratio did not rise (1.03 against 1.31 of a lower capacity) |
 | Two waiters per response that reports room, none after 300 ms | Replaces the transit detector. A client with a varying round trip recovers, which was a known issue. One with two-partition payments still refuses 543 in the second second |
 | Refuse at twice the window while many clients wait | Removed. In the simulator a refusal costs a third of a payment: the first window had 0.55 with it, and 0.86 without it and with fewer assumed permits |
-| No bound but 16 times the minimum | 300 simulated clients: the queue stayed at 1.7 s, and goodput was 0. Hence the refusal after 500 ms in the queue: 0.85 in the second window. 300 ms gave about the same |
+| No bound but 16 times the minimum | 300 simulated clients: the queue stayed at 1.7 s, and goodput was 0. Hence a refusal after 500 ms in the queue: 0.85 in the second window. Once renewals began at 750 ms, 700 ms raised the first window of 100 clients from 0.84–0.88 to 0.88–0.92, on eight seeds |
 | Borrowed permits | Two-partition payments from 300 simulated clients at factor 4: 0.21 became 0.94, together with the previous row's removal |
 | Initial permits that expire after 25 ms | No gain, since the client asks for permits instead. Removed |
 | Return every assumed permit of a refused call | 314 requests at once when the overload became lasting, and a ratio of 0.77. Only renewals are returned |

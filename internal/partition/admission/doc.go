@@ -26,7 +26,7 @@
 //     such requests per connection and queue for up to 5 s, and answers the connections in turn as
 //     room appears. While any wait, it withholds every 16th renewal, so that all get their turn.
 //   - The loop refuses first requests without a granted permit once the window is exceeded by 16 times
-//     its minimum or, while many clients wait, once they have been queued for 500 ms. The client
+//     its minimum or, while many clients wait, once they have been queued for 700 ms. The client
 //     reruns a refused transaction through its queue.
 //
 // A connection that leaves its permits unused for a second gets only one per 250 ms, until it uses

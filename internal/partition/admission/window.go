@@ -38,8 +38,8 @@ const (
 	// Settings.MinPermitCount, that clients may send before they learn that it is full.
 	burstFactor = 16
 	// maxQueueDelay also bounds that while many clients wait. A longer queue would commit too late, and
-	// each of its clients would send renewals, probes and resends.
-	maxQueueDelay = 500 * time.Millisecond
+	// each of its clients would send renewals (from 750 ms), probes and resends. A shorter one wastes time on refusals.
+	maxQueueDelay = 700 * time.Millisecond
 	// assumedFactor is the part of that which the loop divides among its clients. Each gets at least one permit.
 	assumedFactor = 2
 )
