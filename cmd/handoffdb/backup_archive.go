@@ -70,7 +70,7 @@ func newArchiveStartCommand() *cobra.Command {
 		}
 	}
 	command = newArchiveSubcommand("start", "Start the archive, and wait until it can be restored. It continues without the command", &keyPath,
-		func(ctx context.Context, controller *archiver.Controller, _ *client.Client) error {
+		func(ctx context.Context, controller *archiver.Controller, database *client.Client) error {
 			if baseInterval < 0 || retention < 0 {
 				return fmt.Errorf("--base-interval is %v and --keep is %v, expected at least 0", baseInterval, retention)
 			}
@@ -81,7 +81,7 @@ func newArchiveStartCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := controller.WaitForBase(ctx); err != nil {
+			if err := controller.WaitForBase(ctx, database); err != nil {
 				return fmt.Errorf("the base copy is not complete yet; run the command again to wait for it: %w", err)
 			}
 			return nil

@@ -53,6 +53,7 @@ type generation struct {
 	manifestNames []string
 	// logEnd is where the first shard's log ends or has a gap. expectedEnd shows how far it once reached.
 	logEnd, expectedEnd int64
+	shardLogEnds        []int64
 }
 
 // PlanRestore returns how to restore timestamp. For 0 that is the latest restorable one, unless the
@@ -127,11 +128,31 @@ func checkLatest(plan *Plan, generations []*generation, damage error) error {
 	return fmt.Errorf("%w; the last restorable timestamp is --as-of %s", damage, FormatTimestamp(plan.LastTimestamp))
 }
 
+// HasProgress reports whether the destination lists the manifests and log objects that shards count as written.
+// It needs no secret key.
+func (a *Archive) HasProgress(ctx context.Context, description *api.ArchiveGeneration, shards []*api.ShardProgress) (bool, error) {
+	listed, err := a.listGeneration(ctx, description)
+	if err != nil {
+		return false, err
+	}
+	for shard, progress := range shards {
+		if listed.shardLogEnds[shard] < progress.Timestamp || progress.BaseTimestamp != 0 && listed.manifestNames[shard] == "" {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
 func (a *Archive) loadGeneration(ctx context.Context, id int64) (*generation, error) {
-	g, directory := &generation{ArchiveGeneration: &api.ArchiveGeneration{}, logEnd: math.MaxInt64}, formatNumber(id)
-	if err := a.readMessage(ctx, path.Join(directory, generationName), g.ArchiveGeneration); err != nil {
+	description := &api.ArchiveGeneration{}
+	if err := a.readMessage(ctx, path.Join(formatNumber(id), generationName), description); err != nil {
 		return nil, err
 	}
+	return a.listGeneration(ctx, description)
+}
+
+func (a *Archive) listGeneration(ctx context.Context, description *api.ArchiveGeneration) (*generation, error) {
+	g, directory := &generation{ArchiveGeneration: description, logEnd: math.MaxInt64}, formatNumber(description.Id)
 	g.manifestNames = make([]string, len(g.ShardStarts))
 	err := a.listNumbers(ctx, path.Join(directory, manifestDirectory), 2, func(name string, numbers []int64) {
 		if shard := numbers[0]; shard < int64(len(g.manifestNames)) && g.manifestNames[shard] == "" {
@@ -152,7 +173,7 @@ func (a *Archive) loadGeneration(ctx context.Context, id int64) (*generation, er
 	group.SetLimit(listingParallelism)
 	for shard := range logs {
 		group.Go(func() (err error) {
-			logs[shard], err = a.listLog(ctx, id, uint32(shard), g.StartTimestamp)
+			logs[shard], err = a.listLog(ctx, g.Id, uint32(shard), g.StartTimestamp)
 			logs[shard].objects = nil
 			return err
 		})
@@ -161,6 +182,7 @@ func (a *Archive) loadGeneration(ctx context.Context, id int64) (*generation, er
 	lastTimestamp := int64(math.MaxInt64)
 	for _, log := range logs {
 		g.logEnd, lastTimestamp = min(g.logEnd, log.end), min(lastTimestamp, log.lastTimestamp)
+		g.shardLogEnds = append(g.shardLogEnds, log.end)
 	}
 	g.expectedEnd = max(g.expectedEnd, lastTimestamp)
 	return g, err

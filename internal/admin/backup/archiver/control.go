@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
@@ -31,7 +32,7 @@ type Controller struct {
 }
 
 // Start makes the nodes write the archive, unless they already do. configure gets the record, whose
-// IsRunning tells which is the case.
+// IsRunning tells which is the case. If the destination has lost objects, the nodes take a new base copy.
 func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecord)) error {
 	// This fails before format version 4.
 	if _, err := feedclient.GetCatalog(ctx, c.Cluster.GetRouter(), ""); err != nil {
@@ -54,16 +55,51 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 			return err
 		}
 	}
-	return c.Cluster.UpdateMessage(ctx, admin.ArchiveKey, record, func() error {
+	err := c.Cluster.UpdateMessage(ctx, admin.ArchiveKey, record, func() error {
+		if err := checkDestination(); err != nil {
+			return err
+		}
 		if !record.IsRunning {
 			// The destination may have changed in any way since the stop.
 			record.Reset()
-			record.Location, record.FeedName, record.Previous = location, newFeedName(), &api.ShardProgress{CompleteTime: time.Now().UnixNano()}
+		}
+		// Initialize accepts another key only if the destination was emptied.
+		if !proto.Equal(record.Location, location) {
+			record.Location, record.FeedName, record.Generation = location, newFeedName(), nil
+			forgetBases(record)
 		}
 		configure(record)
 		record.IsRunning = true
-		return checkDestination()
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	status, err := c.GetStatus(ctx)
+	if err == nil {
+		_, err = c.replaceIncompleteGeneration(ctx, status)
+	}
+	return err
+}
+
+// forgetBases makes the archive count as not restorable until its next base copy.
+func forgetBases(record *api.ArchiveRecord) {
+	record.Bases, record.Previous = nil, &api.ShardProgress{CompleteTime: time.Now().UnixNano()}
+}
+
+// replaceIncompleteGeneration starts a base copy if the destination lacks objects that status counts as written.
+func (c *Controller) replaceIncompleteGeneration(ctx context.Context, status *admin.BackupStatus) (isReplaced bool, err error) {
+	if !status.Record.IsRunning || status.Record.Generation == nil {
+		return false, nil
+	}
+	destination, err := archive.Open(ctx, status.Record.Location, "")
+	if err != nil {
+		return false, err
+	}
+	if isComplete, err := destination.HasProgress(ctx, status.Record.Generation, status.Shards); err != nil || isComplete {
+		return false, err
+	}
+	return true, startGeneration(ctx, c.Cluster, status, forgetBases)
 }
 
 // probeNodes checks that every reachable node can write to the destination.
@@ -119,9 +155,9 @@ func (c *Controller) waitForStatus(ctx context.Context, isExpected func(*admin.B
 	}
 }
 
-// WaitForBase returns once the latest base copy can be restored.
-func (c *Controller) WaitForBase(ctx context.Context) (*admin.BackupStatus, error) {
-	return c.waitForStatus(ctx, (*admin.BackupStatus).HasCurrentBase)
+// WaitForBase is WaitForCommits, and also waits for the base copy in progress.
+func (c *Controller) WaitForBase(ctx context.Context, database *client.Client) error {
+	return c.waitUntilRestorable(ctx, database, true)
 }
 
 // StartBase starts a base copy, unless one is in progress.
@@ -135,15 +171,26 @@ func (c *Controller) StartBase(ctx context.Context) error {
 
 // WaitForCommits returns once a restore includes every commit that was acknowledged before the call.
 func (c *Controller) WaitForCommits(ctx context.Context, database *client.Client) error {
+	return c.waitUntilRestorable(ctx, database, false)
+}
+
+func (c *Controller) waitUntilRestorable(ctx context.Context, database *client.Client, needsCurrentBase bool) error {
 	snapshot, err := database.OpenSnapshot(ctx, nil, nil)
 	if err != nil {
 		return err
 	}
 	snapshot.Close()
-	_, err = c.waitForStatus(ctx, func(status *admin.BackupStatus) bool {
-		return status.GetRestorable().GetTimestamp() >= snapshot.GetTimestamp()
-	})
-	return err
+	for {
+		status, err := c.waitForStatus(ctx, func(status *admin.BackupStatus) bool {
+			return status.GetRestorable().GetTimestamp() >= snapshot.GetTimestamp() && (!needsCurrentBase || status.HasCurrentBase())
+		})
+		if err != nil {
+			return err
+		}
+		if isReplaced, err := c.replaceIncompleteGeneration(ctx, status); err != nil || !isReplaced {
+			return err
+		}
+	}
 }
 
 // Stop ends the archive, and may be repeated. If marksEnd, it first records in the destination how far that reaches.
@@ -154,6 +201,10 @@ func (c *Controller) Stop(ctx context.Context, marksEnd bool) error {
 	}
 	if marksEnd && status.Record.IsRunning && status.Record.Generation != nil {
 		destination, err := archive.Open(ctx, status.Record.Location, "")
+		if err == nil {
+			// No task of a new generation may have run yet.
+			err = destination.WriteGeneration(ctx, status.Record.Generation)
+		}
 		if err == nil {
 			err = destination.WriteEnd(ctx, status.Record.Generation.Id, status.GetRestorable().Timestamp)
 		}

@@ -37,7 +37,8 @@ func updateRecord(ctx context.Context, cluster *admin.Admin, expected *api.Archi
 }
 
 // startGeneration continues the log of the current generation, or creates the feed if there is none.
-func startGeneration(ctx context.Context, cluster *admin.Admin, status *admin.BackupStatus) (err error) {
+// It applies otherChanges in the same update of the record.
+func startGeneration(ctx context.Context, cluster *admin.Admin, status *admin.BackupStatus, otherChanges ...func(*api.ArchiveRecord)) (err error) {
 	record, routes := status.Record, cluster.GetRouter()
 	generation := &api.ArchiveGeneration{Feed: record.Generation.GetFeed(), StartTimestamp: status.GetArchived().Timestamp}
 	if generation.Feed == nil {
@@ -61,6 +62,9 @@ func startGeneration(ctx context.Context, cluster *admin.Admin, status *admin.Ba
 	}
 	return updateRecord(ctx, cluster, record, func(record *api.ArchiveRecord) {
 		record.Generation, record.Previous = generation, status.GetRestorable()
+		for _, change := range otherChanges {
+			change(record)
+		}
 	})
 }
 
