@@ -57,6 +57,25 @@ func TestPartsOfExportShareOneInstant(t *testing.T) {
 	require.Equal(t, "earlier", string(content))
 }
 
+func TestExportThroughSymbolicLinkIsAtomic(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1"})
+	part := strings.Fields(c.runCommand("export-plan", "create"))[0]
+	c.runCommand("export-plan", "delete", part)
+	path := c.writeInputFile("earlier.jsonl", "earlier")
+	link := path + ".link"
+	require.NoError(t, os.Symlink(path, link))
+	requireContent := func(expected string) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content))
+	}
+	c.requireCommandFailure("expired", "export", link, "--part", part)
+	requireContent("earlier")
+	c.runCommand("export", link)
+	requireContent(`{"key":"alice","value":"1"}` + "\n")
+}
+
 func TestImportRefusesBadRowsAndOtherValues(t *testing.T) {
 	c := startCluster(t)
 	c.commitRows(rows{"alice": "1"})

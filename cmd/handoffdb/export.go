@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -80,10 +81,13 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 	return printRowCount(command, "Exported", j.rowCount.Load(), startTime)
 }
 
-// writeOutput replaces a regular file atomically, and streams to anything else.
+// writeOutput replaces a regular file atomically, also through a symbolic link, and streams to anything else.
 func writeOutput(path string, writeContent func(*os.File) error) error {
 	if path == standardStreamPath {
 		return writeContent(os.Stdout)
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
 	}
 	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
 		return atomicfile.WriteWith(path, 0o600, writeContent)

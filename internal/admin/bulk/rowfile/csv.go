@@ -72,7 +72,7 @@ type csvDecoder struct {
 	headerFieldCount    int
 }
 
-// newCSVDecoder takes the first delimiter of the file as that of all records. Without a header, a comma has precedence.
+// newCSVDecoder takes the first delimiter of the file as that of all records.
 func newCSVDecoder(text *bufio.Reader, options ReadOptions) decodeFunc {
 	prefix, _ := text.Peek(bufferBytes) // The next read repeats an error.
 	if bytes.ContainsRune(prefix, '\r') && !bytes.ContainsRune(prefix, '\n') {
@@ -82,12 +82,39 @@ func newCSVDecoder(text *bufio.Reader, options ReadOptions) decodeFunc {
 	d.records.FieldsPerRecord, d.records.ReuseRecord = -1, true
 	if options.HasNoHeader {
 		d.fieldIndexes = []int{keyColumn: 0, valueColumn: 1, encodingColumn: -1}
-		prefix, _, _ = bytes.Cut(prefix, []byte("\n"))
+		candidates, line := listFirstDelimiters(prefix)
+		if prefix = candidates; len(candidates) > 1 && candidates[0] != ',' {
+			return func() (Row, error) {
+				return Row{Line: line}, fmt.Errorf("any of %q may be the delimiter; add a header, or quote the fields of this row", candidates)
+			}
+		}
 	}
-	if index := bytes.IndexAny(prefix, delimiters); index >= 0 && (!options.HasNoHeader || !bytes.ContainsRune(prefix, ',')) {
+	if index := bytes.IndexAny(prefix, delimiters); index >= 0 {
 		d.records.Comma = rune(prefix[index])
 	}
 	return d.decodeRow
+}
+
+// listFirstDelimiters returns the distinct unquoted delimiters of the first record of text that is not blank, and its last line.
+func listFirstDelimiters(text []byte) (found []byte, line int64) {
+	isQuoted, isBlank := false, true
+	line = 1
+	for _, character := range text {
+		switch {
+		case character == '"':
+			isQuoted = !isQuoted
+		case character == '\n' && !isQuoted && !isBlank:
+			return found, line
+		case character == '\n':
+			if line++; isBlank {
+				found = nil
+			}
+		case !isQuoted && strings.IndexByte(delimiters, character) >= 0 && !slices.Contains(found, character):
+			found = append(found, character)
+		}
+		isBlank = isBlank && character <= ' '
+	}
+	return found, line
 }
 
 func (d *csvDecoder) decodeRow() (Row, error) {

@@ -56,7 +56,10 @@ func (d *jsonDecoder) decodeRow() (Row, error) {
 			continue
 		}
 		row, err := d.parseLine(line)
-		if err != nil && !utf8.Valid(line) {
+		if err != nil && d.lines.Err() != nil {
+			// The failed read has truncated the line.
+			err = d.lines.Err()
+		} else if err != nil && !utf8.Valid(line) {
 			err = errNotUnicode
 		}
 		row.Line = d.lineCount

@@ -13,9 +13,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/handoffdb/handoffdb/api"
 )
 
@@ -81,7 +78,7 @@ type decodeFunc func() (Row, error)
 
 // ReadRows passes the rows of input to visit, which may keep them, until either fails.
 func ReadRows(input io.Reader, options ReadOptions, visit func(Row) error) error {
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), bufferBytes)
+	text := bufio.NewReaderSize(decodeText(input), bufferBytes)
 	decode := newJSONDecoder(text)
 	if options.Format == FormatCSV {
 		decode = newCSVDecoder(text, options)

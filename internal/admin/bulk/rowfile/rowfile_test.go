@@ -87,7 +87,16 @@ func TestVariantsOfFiles(t *testing.T) {
 		{withHeader, "", "", "file is empty"},
 		{ReadOptions{Format: FormatCSV, IgnoresOtherColumns: true}, "note,key,value\nx,a,1\nx,b,1,000\n", "a=1", "line 3: field 4"},
 		{withHeader, "a,1\n", "", "--no-header"},
-		{withoutHeader, "a|b,1\nc,2", "a|b=1 c=2", ""},
+		{withoutHeader, "a|b,1\nc,2", "", "line 1: any of"},
+		{withoutHeader, "\r\na;10,50\nb;7,25", "", "line 2: any of"},
+		{withoutHeader, "a|b\t1", "", "line 1: any of"},
+		{withoutHeader, "\"a|b\",1\nc|d,2", "a|b=1 c|d=2", ""},
+		{withoutHeader, "\t\n\na;\"10,50\"\nb;7,25", "a=10,50 b=7,25", ""},
+		{withoutHeader, "a,1;2", "a=1;2", ""},
+		{withoutHeader, "\xfe\xff\x00a\x00," + strings.Repeat("\xd8\x3d\xde\x00\xff\xfd", 3000), "a=" + strings.Repeat("\U0001F600\uFFFD", 3000), ""},
+		{withoutHeader, "\xff\xfea\x00,\x001\x00\n\x00b\x00,\x00\x00\xd8x\x00", "a=1", "line 2: text is malformed UTF-16"},
+		{withoutHeader, "\xff\xfea\x00,\x001", "", "line 1: text is malformed UTF-16"},
+		{jsonLines, "\xff\xfe{\x00\x00\xdc}\x00", "", "line 1: text is malformed UTF-16"},
 		{withoutHeader, "a\t1\n", "a=1", ""},
 	} {
 		actual, err := readAll(testCase.content, testCase.options)
