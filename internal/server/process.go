@@ -39,6 +39,7 @@ func prepareHeap() {
 	ballast = make([]byte, ballastBytes)
 	hardware.AdviseHugePages(make([]byte, hugePageHeapBytes))
 	runtime.GC()
+	runtime.KeepAlive(ballast)
 }
 
 // getCPUTime returns the user and system time of the process, or 0 if unknown.
