@@ -38,3 +38,20 @@ The price is the start after a crash. With 512 MiB of log, a node with two cores
 Larger nodes already paid that, since one goroutine replays the log. Only a `--cache-size` of 8 GiB allows that size.
 
 The depth stays at ten. A further sublevel costs a point read little, but each scan one more block.
+
+## The tail around a flush
+
+A series of seconds showed slowest payments of 300 to 450 ms, at half the throughput, every 30 s, while a separate probe's syncs stayed
+below 100 ms. The flush was paced, but not the update of the value cache after it, nor the merge of a memtable's runs. Both grow with the memtable, and
+on one core each took 10 ms whenever the loop yielded. They now pause as a flush does. Saturated for 110 s, with 1.5 million accounts and one core per node:
+
+| Build | p99, ms | Slowest, ms | Seconds with a payment above 230 ms |
+|---|--:|--:|--:|
+| Unpaced | 100 | 437 | 13 |
+| Paced | 77 | 278 | 6 |
+| Paced, without the exception for many runs, at 6% steal | 88 | 338 | 9 |
+
+## Total
+
+With 6 million accounts, freshly loaded, for 120 s and before that pacing, one verified run each: 702112f took 223 µs with a slowest payment of 736 ms,
+and this build 144 µs with one of 1,048 ms, which was not traced. That is 1.5 times the payments per core-second, and the target is 2.5. Full size was not run.

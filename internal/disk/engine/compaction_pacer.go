@@ -14,36 +14,53 @@ const (
 	// maxSliceDuration bounds the slice that a pause is computed from, since a longer
 	// one has waited for the disk.
 	maxSliceDuration = 10 * time.Millisecond
+	// pausedRecordCount records take a job in memory about 0.3 ms.
+	pausedRecordCount = 1024
 )
 
-// pacedFileSystem spreads flushes and compactions over time unless they are urgent. At
-// full speed, one overloads a small node for seconds. See journal/scale.md.
-type pacedFileSystem struct {
-	vfs.FS
+// pacer spreads background jobs over time unless they are urgent. At full speed, one overloads a
+// small node for seconds, since it takes 10 ms whenever an event loop yields. See journal/scale.md.
+type pacer struct {
 	coreCount int
 	isUrgent  func() bool
 }
 
+// startJob returns the function that a job must call every millisecond or so. It may sleep.
+func (p pacer) startJob() (pause func()) {
+	if p.coreCount >= unpacedCoreCount {
+		return func() {}
+	}
+	sliceStartTime := time.Now()
+	return func() {
+		if slice := min(time.Since(sliceStartTime), maxSliceDuration); slice >= minSliceDuration {
+			if !p.isUrgent() {
+				time.Sleep(slice*unpacedCoreCount/time.Duration(p.coreCount) - slice)
+			}
+			sliceStartTime = time.Now()
+		}
+	}
+}
+
+// pacedFileSystem paces flushes and compactions at their writes.
+type pacedFileSystem struct {
+	vfs.FS
+	pacer pacer
+}
+
 func (s *pacedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(name, category)
-	if err != nil || s.coreCount >= unpacedCoreCount || category != compactionCategory && category != flushCategory {
+	if err != nil || category != compactionCategory && category != flushCategory {
 		return file, err
 	}
-	return &pacedFile{File: file, pacer: s, sliceStartTime: time.Now()}, nil
+	return &pacedFile{file, s.pacer.startJob()}, nil
 }
 
 type pacedFile struct {
 	vfs.File
-	pacer          *pacedFileSystem
-	sliceStartTime time.Time
+	pause func()
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if slice := min(time.Since(f.sliceStartTime), maxSliceDuration); slice >= minSliceDuration {
-		if !f.pacer.isUrgent() {
-			time.Sleep(slice*unpacedCoreCount/time.Duration(f.pacer.coreCount) - slice)
-		}
-		f.sliceStartTime = time.Now()
-	}
+	f.pause()
 	return f.File.Write(data)
 }

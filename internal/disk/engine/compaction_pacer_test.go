@@ -27,7 +27,7 @@ func TestPacedFileLimitsShareOfCores(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				fileSystem := pacedFileSystem{vfs.NewMem(), testCase.coreCount, func() bool { return testCase.isUrgent }}
+				fileSystem := pacedFileSystem{vfs.NewMem(), pacer{testCase.coreCount, func() bool { return testCase.isUrgent }}}
 				file, err := fileSystem.Create("table", testCase.category)
 				require.NoError(t, err)
 				startTime := time.Now()

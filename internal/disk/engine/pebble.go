@@ -26,6 +26,7 @@ type Pebble struct {
 	values     *valueCache
 	tables     *tableIndex
 	levels     *levelWatcher
+	pacer      pacer
 	// slowScans tells collectGarbage that an iterator has passed many deletions in memtables.
 	slowScans   chan struct{}
 	workers     sync.WaitGroup
@@ -53,9 +54,9 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 		return nil, err
 	}
 	p := &Pebble{options: &options, levels: newLevelWatcher(), slowScans: make(chan struct{}, 1)}
-	p.buffer = newWriteBuffer(&options)
+	p.buffer, p.pacer = newWriteBuffer(&options), pacer{runtime.GOMAXPROCS(0), p.isUrgent}
 	disk := blobFileSystem{countingFileSystem{options.fileSystem, &p.writtenBytes}, &options}
-	p.fileSystem = &reservingFileSystem{FS: bufferedFileSystem{&pacedFileSystem{disk, runtime.GOMAXPROCS(0), p.isUrgent}}}
+	p.fileSystem = &reservingFileSystem{FS: bufferedFileSystem{&pacedFileSystem{disk, p.pacer}}}
 	databaseOptions, opening := options.buildDatabaseOptions(), &openingFileSystem{FS: p.fileSystem}
 	manifests := &manifestFileSystem{FS: opening, options: &options}
 	rewrites := &rewriteCheckingFileSystem{FS: manifests, options: &options}
@@ -80,7 +81,7 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	p.writerOptions = databaseOptions.MakeWriterOptions(0, p.database.TableFormat())
 	p.tables = newTableIndex(p.database, directory, databaseOptions, &options)
 	p.tables.refresh()
-	p.buffer.start(p.writeMemtable)
+	p.buffer.start(p.writeMemtable, p.pacer.coreCount)
 	var ctx context.Context
 	ctx, p.stopWorkers = context.WithCancel(context.Background())
 	p.workers.Go(func() { p.levels.watchLevels(ctx, p.database, p.tables) })

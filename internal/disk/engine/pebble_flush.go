@@ -49,7 +49,7 @@ func (p *Pebble) writeMemtable(view memtableView) {
 		}
 	}
 	p.tables.refresh()
-	p.values.applyMemtable(view)
+	p.values.applyMemtable(view, p.pacer.startJob())
 }
 
 // commitMemtable copies view into one batch. Only Pebble's own flush moves large values to

@@ -42,7 +42,7 @@ func findMergeStart(runs []sortedRun) int {
 }
 
 // mergeRuns returns one run with the newest record of each key.
-func mergeRuns(table *memtable, runs []sortedRun) sortedRun {
+func mergeRuns(table *memtable, runs []sortedRun, pause func()) sortedRun {
 	defer runtime.KeepAlive(table)
 	recordCount := 0
 	for _, run := range runs {
@@ -51,6 +51,9 @@ func mergeRuns(table *memtable, runs []sortedRun) sortedRun {
 	merged := sortedRun{offsets: make([]uint32, 0, recordCount), tier: runs[0].tier + 1}
 	for merger := newRunMerger([]memtableView{{table: table, runs: runs}}, nil, false); merger.hasRecord(); merger.skipKey() {
 		merged.offsets = append(merged.offsets, merger.cursors[0].offset)
+		if len(merged.offsets)%pausedRecordCount == 0 {
+			pause()
+		}
 		merged.maxOffset = max(merged.maxOffset, merger.cursors[0].offset)
 	}
 	return merged

@@ -141,14 +141,18 @@ func (c *valueCache) update(key, value []byte, isDelete bool) {
 }
 
 // applyMemtable applies the writes of view, which the database has stored.
-func (c *valueCache) applyMemtable(view memtableView) {
+func (c *valueCache) applyMemtable(view memtableView, pause func()) {
 	defer runtime.KeepAlive(view.table)
 	for _, span := range view.deleted {
 		c.invalidateSpan(span.Span)
 	}
 	source := view.table.records
 	var slots [prefetchCount]*atomic.Uint64
+	recordCount := 0
 	for offsets := range view.table.listNewestRecords() {
+		if recordCount += len(offsets); recordCount%pausedRecordCount == 0 {
+			pause()
+		}
 		for index, offset := range offsets {
 			shard, hash := c.locateKey(source.getKey(offset))
 			slots[index] = shard.getSlot(hash)

@@ -69,9 +69,9 @@ func newWriteBuffer(options *PebbleOptions) *writeBuffer {
 }
 
 // start takes the function that stores a memtable in the database, atomically and durably.
-func (b *writeBuffer) start(writeMemtable func(memtableView)) {
+func (b *writeBuffer) start(writeMemtable func(memtableView), coreCount int) {
 	b.workers.Go(func() { b.flushMemtables(writeMemtable) })
-	b.workers.Go(b.mergeRuns)
+	b.workers.Go(func() { b.mergeRuns(pacer{coreCount, b.isMergeUrgent}) })
 }
 
 // close flushes the buffer and ends its goroutines.
@@ -117,6 +117,13 @@ func (b *writeBuffer) isBacklogged() bool { return b.state.Load().getQueuedCount
 func (b *writeBuffer) isFlushUrgent() bool {
 	views := b.state.Load().views
 	return len(views) > 1 && views[0].isHalfFull
+}
+
+// isMergeUrgent reports whether the unmerged runs would slow down the start of a scan.
+func (b *writeBuffer) isMergeUrgent() bool {
+	const maxRunCount = 6 * mergedRunCount
+	active := b.state.Load().getActive()
+	return active != nil && len(active.runs) > maxRunCount
 }
 
 // changeState publishes a modified copy of the state. The caller holds mutex.
@@ -256,7 +263,7 @@ func (b *writeBuffer) flushMemtables(writeMemtable func(memtableView)) {
 }
 
 // mergeRuns bounds the runs of the active memtable, until close.
-func (b *writeBuffer) mergeRuns() {
+func (b *writeBuffer) mergeRuns(pacer pacer) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for !b.isClosed {
@@ -267,7 +274,7 @@ func (b *writeBuffer) mergeRuns() {
 		}
 		var merged sortedRun
 		start := findMergeStart(active.runs)
-		b.runUnlocked(func() { merged = mergeRuns(active.table, active.runs[start:][:mergedRunCount]) })
+		b.runUnlocked(func() { merged = mergeRuns(active.table, active.runs[start:][:mergedRunCount], pacer.startJob()) })
 		b.changeState(func(state *bufferState) {
 			for index, view := range state.views {
 				if view.table == active.table {
