@@ -57,12 +57,16 @@ Alternated with ca878100. The later build also has the other changes between the
 
 The rows with 1,000 clients lack the last step. One client had 1.18 and 0.93 at factors 2 and 10. No run left an outcome unknown.
 
+The final build, with 700 ms, had 0.96, 1.05 and 1.02 with 1,000 clients at factor 10 (worst windows 0.85 to 0.90). With 3,000 it had 0.70, 0.60,
+0.65, 0.55, 0.32 and 0.73, and recovered in 0.7 to 1.15 s. The build with 500 ms had 0.53, 0.44 and 0.59 beside the last three, so the machine explains the fall
+from the table. Refusing earlier when the queue exceeds 1.4 s of work had 0.66, 0.40 and 0.72, and was not kept.
+
 With a deadline of 1 s, 3,000 clients at factor 10 still collapse to 0.01, with 4,000 to 5,000 unknown outcomes. No call then stays long enough for the
 driver's limit to refuse arrivals, and they take all its CPUs. The idle nodes keep granting permits, whose transactions time out in the driver.
 Refusing such calls at once did not help. With 1,000 clients the same test had 1.13.
 
 So the collapse and the late recovery are gone, and 90% in every window is not reached at factor 10. The first window loses most:
-each client sends a request before it learns of the overload, and then one for permits. In the simulator that gives 0.87 to 0.92
+each client sends a request before it learns of the overload, and then one for permits. In the simulator that gives 0.88 to 0.92
 with 100 clients. With 300, which stand for 30,000, it gives 0.14, and two-partition payments take about 4 s to recover.
 
 **The aim of one rule was missed.** The transit detector, the spare grants and the probe pacer are gone. The detectors of a lasting overload, of a
