@@ -134,7 +134,7 @@ var plantedBugs = []plantedBug{
 	}}},
 	{"refusing an undecided Add", "txn/commit.go", []replacement{{
 		"if !areDecided {",
-		"if !areDecided { m.logOutcome(c, newKeyAbort(api.AbortCause_ABORT_CAUSE_CONDITION_FAILED, c.GetAwaitedLock().Key))",
+		"if !areDecided { c.commit.report.AddFailure(c.GetAwaitedLock().Key); m.logOutcome(c, c.commit.report.Finish(nil))",
 	}}},
 	{"voting from an old disk", "partition/election.go", []replacement{{
 		"if r.rejoin.IsBelowFloor(request.GetCandidatePosition()) {",
