@@ -153,3 +153,15 @@ func TestAppliedDemotionRemovesVoterFromFloor(t *testing.T) {
 	require.False(t, r.machine.IsBelowFloor(&api.LogPosition{Term: 2, Index: 23}))
 	require.True(t, r.machine.IsBelowFloor(&api.LogPosition{Term: 2, Index: 17}))
 }
+
+// Node 2 may share a commit with only the forgotten part of node 1's log.
+func TestVoterStaysInFloorIfOldDiskPrecedesItsPromotion(t *testing.T) {
+	p := newTestPartition()
+	r := p.startReplica(1, 2, 8)
+	r.state.Partition = &api.Descriptor{Id: 7, Voters: []uint64{1, 3}, Learners: []uint64{2}}
+	p.startReplica(2, 2, 26)
+	p.startReplica(3, 2, 18)
+	require.True(t, r.group.IsStarted())
+	require.True(t, r.machine.IsBelowFloor(&api.LogPosition{Term: 2, Index: 25}))
+	require.False(t, r.machine.IsBelowFloor(&api.LogPosition{Term: 2, Index: 26}))
+}
