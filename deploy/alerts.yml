@@ -103,6 +103,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk or network of {{ $labels.instance }} is much slower than those of its peers. `handoffdb node list` says which."
+      - alert: HandoffDBClockOffset
+        expr: abs(handoffdb_clock_offset_seconds) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the median of the nodes' clocks."
       - alert: HandoffDBFeedLagging
         expr: rate(handoffdb_feed_lag_seconds_total[1m]) / rate(handoffdb_feed_pages_total[1m]) > 10
         for: 5m

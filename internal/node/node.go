@@ -22,6 +22,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/cluster/preference"
+	"github.com/handoffdb/handoffdb/internal/cluster/wallclock"
 	"github.com/handoffdb/handoffdb/internal/partition"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -49,6 +50,9 @@ type Config struct {
 	Fatal func(error)
 	// SaveClusterRecord, if set, is called off the loops before the node adopts an identity or a format version.
 	SaveClusterRecord func(*api.ClusterRecord) error
+	// TrustsWallClock makes the node date commits by its unclamped clock, and send that clock to no peer.
+	// The simulator sets it to show that no safety property depends on the clamp (journal/wall-clock.md).
+	TrustsWallClock bool
 	// LoopCount is the number of event loops for replicas.
 	LoopCount int
 	Settings  partition.Settings
@@ -63,6 +67,7 @@ type Node struct {
 	directory *directory.Directory
 	replicas  *partition.ReplicaStore
 	leases    lease.Table
+	wallClock *wallclock.Clock
 	config    Config
 	record    atomic.Pointer[api.ClusterRecord]
 	// exclusion is the reason for which the node no longer takes part in the cluster.
@@ -108,6 +113,7 @@ func New(config Config, environment nodeenv.Environment) (*Node, error) {
 		metrics:       &metrics.Counters{},
 		transferTimes: make(map[uint64]time.Duration), sizes: make(map[uint64]sizeEstimate),
 	}
+	n.wallClock = wallclock.New(n.Runtime.GetWallTime, n.loop.ReadClock)
 	n.record.Store(storage.LoadClusterRecord(n.Engine))
 	n.loadDirectory()
 	n.lacksReplicas = n.directory.GetRoute(api.MetadataPartitionID) == nil
@@ -118,7 +124,7 @@ func New(config Config, environment nodeenv.Environment) (*Node, error) {
 	environment.Network = gatedNetwork{n.Network, n}
 	n.replicas, err = partition.NewReplicaStore(partition.Config{
 		Environment: environment, NodeID: n.id, LoopCount: config.LoopCount, Settings: config.Settings,
-		Directory: n.directory, Metrics: n.metrics, Leases: &n.leases, JoinAddresses: config.JoinAddresses,
+		Directory: n.directory, Metrics: n.metrics, Leases: &n.leases, GetClampedTime: n.wallClock.GetTime, JoinAddresses: config.JoinAddresses,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", n.id, err)
@@ -164,6 +170,9 @@ func (n *Node) HandlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessage)
 		}
 		switch body := message.Body.(type) {
 		case *peerpb.PeerMessage_Ping:
+			if !n.config.TrustsWallClock {
+				n.wallClock.HandlePing(fromNodeID, body.Ping, n.detector.Self.Incarnation)
+			}
 			n.ranker.RecordUnreachable(fromNodeID, body.Ping.UnreachableIds)
 			if n.detector.HandlePing(fromNodeID, body.Ping, n.loop.Now()) {
 				n.publishView()
@@ -218,6 +227,9 @@ func (n *Node) GetRoute(partitionID uint64) *api.Route { return n.directory.GetR
 // GetMetrics returns the node's counters.
 func (n *Node) GetMetrics() *metrics.Counters { return n.metrics }
 
+// GetClockOffset returns how far the node's wall clock is ahead of the median of the nodes' clocks.
+func (n *Node) GetClockOffset() time.Duration { return n.wallClock.GetOffset() }
+
 func (n *Node) tick() {
 	if n.isExcluded() {
 		return
@@ -228,6 +240,7 @@ func (n *Node) tick() {
 	n.detector.SampleCPU(n.Runtime.GetCPUUsage, n.loop.Now())
 	progress := n.replicas.SampleProgress()
 	n.tickLeases(progress)
+	n.wallClock.UpdateMedian()
 	n.detector.Tick(progress, n.loop.Now())
 	n.publishView()
 	for _, deadline := range n.detector.ListSilenceDeadlines() {
@@ -283,7 +296,9 @@ func (n *Node) updateMonitoredPeers() {
 	}
 	peerIDs, descriptorVersion := n.replicas.ListReplicaNodes()
 	n.monitoredVersions = [2]uint64{descriptorVersion, directoryVersion}
-	peerIDs = append(peerIDs, listGossipNeighbours(n.id, n.directory.ListNodes(), n.view)...)
+	nodes := n.directory.ListNodes()
+	n.wallClock.SetNodeCount(len(nodes))
+	peerIDs = append(peerIDs, listGossipNeighbours(n.id, nodes, n.view)...)
 	slices.Sort(peerIDs)
 	n.detector.SetMonitored(slices.Compact(peerIDs), n.loop.Now())
 }
@@ -291,6 +306,9 @@ func (n *Node) updateMonitoredPeers() {
 func (n *Node) sendPing(nodeID uint64, ping *peerpb.Ping) {
 	ping.DirectoryVersion, ping.DirectoryDigest = n.directory.GetVersion()
 	ping.LacksIdentity = n.lacksIdentity()
+	if !n.config.TrustsWallClock {
+		n.wallClock.FillPing(ping)
+	}
 	if n.ranker.HasPreference() {
 		ping.UnreachableIds = n.listUnreachablePeers()
 	}

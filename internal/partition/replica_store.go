@@ -37,6 +37,8 @@ type Config struct {
 	Directory     *directory.Directory
 	Metrics       *metrics.Counters
 	Leases        *lease.Table
+	// GetClampedTime is that of service.Environment.
+	GetClampedTime func() int64
 }
 
 // ReplicaStore is all replicas of a node.

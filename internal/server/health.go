@@ -109,7 +109,7 @@ func (s *Server) getExporterState() (state exporter.State) {
 		state.CertificateExpiry = s.credentials.GetExpiry()
 	}
 	if s.isReady.Load() {
-		state.ReplicaChecks = s.replicaChecks.GetStatistics()
+		state.ReplicaChecks, state.ClockOffset = s.replicaChecks.GetStatistics(), s.node.GetClockOffset()
 		usage, _ := volume.FileSystem.GetDiskUsage(s.config.DataDirectory) // A failure also marks the disk as full.
 		state.Storage = &exporter.Storage{TotalBytes: usage.TotalBytes, FreeBytes: usage.AvailBytes, Engine: s.store.GetStatistics()}
 	}

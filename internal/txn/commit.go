@@ -76,7 +76,7 @@ const maxClientLead = time.Second
 
 // getMinTimestamp orders commit after its client's earlier ones, whose leaders may have faster clocks.
 func (m *Manager) getMinTimestamp(commit *api.Commit) int64 {
-	timestamp := m.Runtime.GetWallTime()
+	timestamp := m.GetClampedTime()
 	if commit.PreviousTimestamp <= timestamp+int64(maxClientLead) {
 		timestamp = max(timestamp, commit.PreviousTimestamp+1)
 	}

@@ -65,7 +65,7 @@ func (m *Manager) recordIfListed(c *transaction) (isListed bool) {
 	default:
 		c.setState(stateCommitting)
 		c.addObserver(m.takeCall(c))
-		m.proposeCommit(c, &logpb.TransactionRecord{Id: c.ID[:], Timestamp: m.Runtime.GetWallTime()})
+		m.proposeCommit(c, &logpb.TransactionRecord{Id: c.ID[:], Timestamp: m.GetClampedTime()})
 	}
 	return true
 }

@@ -43,6 +43,8 @@ type ClusterConfig struct {
 	NetworkLatency time.Duration
 	DiskLatency    time.Duration
 	HasClones      bool
+	// ClampsClocks enables package wallclock. Without it, each node's whole clock error reaches the timestamps.
+	ClampsClocks bool
 	// KeepsReceipts runs a cleanstop.Keeper for each process.
 	KeepsReceipts bool
 	// CPUSlowdown is how many times slower than a real core the loops are. At 0, work takes no time.
@@ -166,7 +168,7 @@ func (c *Cluster) StartEmptyFounders(config ClusterConfig) {
 	for _, info := range nodes {
 		c.addMachine(node.Config{
 			Node: info, InitialNodes: nodes, SplitKeys: splitKeys, LoopCount: config.LoopCount, Settings: config.Settings,
-			MaxFormatVersion: config.FormatVersion,
+			MaxFormatVersion: config.FormatVersion, TrustsWallClock: !config.ClampsClocks,
 		}, config.DiskLatency).CPUSlowdown = config.CPUSlowdown
 	}
 	const bootDuration = 100 * time.Millisecond

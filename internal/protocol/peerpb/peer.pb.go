@@ -805,8 +805,11 @@ type Ping struct {
 	Degraded bool `protobuf:"varint,16,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	// The peers that the sender cannot reach, if the policy has leader regions.
 	UnreachableIds []uint64 `protobuf:"varint,470,rep,packed,name=unreachable_ids,json=unreachableIds,proto3" json:"unreachable_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender's unclamped wall clock and its median of the nodes' clocks, in Unix nanoseconds. 0 is unknown.
+	WallTime      int64 `protobuf:"fixed64,670,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	MedianTime    int64 `protobuf:"fixed64,671,opt,name=median_time,json=medianTime,proto3" json:"median_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -963,6 +966,20 @@ func (x *Ping) GetUnreachableIds() []uint64 {
 		return x.UnreachableIds
 	}
 	return nil
+}
+
+func (x *Ping) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
+func (x *Ping) GetMedianTime() int64 {
+	if x != nil {
+		return x.MedianTime
+	}
+	return 0
 }
 
 // Requests the directory entries that changed after version.
@@ -2058,7 +2075,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\bliveness\x18\x14 \x01(\v2\x19.handoffdb.LivenessReportR\blivenessJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +
 	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
-	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\x8a\x05\n" +
+	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xca\x05\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -2083,7 +2100,10 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x0emin_round_trip\x18\x0e \x01(\x03R\fminRoundTrip\x12\x1c\n" +
 	"\tcpu_delay\x18\xb8\x03 \x01(\x03R\bcpuDelay\x12\x1a\n" +
 	"\bdegraded\x18\x10 \x01(\bR\bdegraded\x12(\n" +
-	"\x0funreachable_ids\x18\xd6\x03 \x03(\x04R\x0eunreachableIdsJ\x04\b\a\x10\b\")\n" +
+	"\x0funreachable_ids\x18\xd6\x03 \x03(\x04R\x0eunreachableIds\x12\x1c\n" +
+	"\twall_time\x18\x9e\x05 \x01(\x10R\bwallTime\x12 \n" +
+	"\vmedian_time\x18\x9f\x05 \x01(\x10R\n" +
+	"medianTimeJ\x04\b\a\x10\b\")\n" +
 	"\rDirectoryPull\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xc5\x02\n" +
 	"\x0fDirectoryUpdate\x12 \n" +

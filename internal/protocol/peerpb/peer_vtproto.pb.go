@@ -1002,6 +1002,22 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MedianTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MedianTime))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf9
+	}
+	if m.WallTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WallTime))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.UnreachableIds) > 0 {
 		var pksize2 int
 		for _, num := range m.UnreachableIds {
@@ -2630,6 +2646,12 @@ func (m *Ping) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.WallTime != 0 {
+		n += 10
+	}
+	if m.MedianTime != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5215,6 +5237,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableIds", wireType)
 			}
+		case 670:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 671:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MedianTime", wireType)
+			}
+			m.MedianTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MedianTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9604,6 +9646,26 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableIds", wireType)
 			}
+		case 670:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 671:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MedianTime", wireType)
+			}
+			m.MedianTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MedianTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

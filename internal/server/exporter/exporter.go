@@ -34,6 +34,7 @@ var (
 	transactionsGauge   = newDescriptor("open_transactions", "Transaction contexts on the partitions that the node leads.")
 	stalledGauge        = newDescriptor("stalled", "1 if the node's disk is full or makes no progress.")
 	degradedGauge       = newDescriptor("degraded", "1 if the node's disk or network is much slower than those of its peers.")
+	clockOffsetGauge    = newDescriptor("clock_offset_seconds", "How far the node's wall clock is ahead of the median of the nodes' clocks.")
 	diskFullGauge       = newDescriptor("disk_full", "1 if the node uses its reserve of disk space.")
 	connectionsGauge    = newDescriptor("connections", "Connections of clients on all ports.")
 	maxConnectionsGauge = newDescriptor("max_connections", "Limit of client connections, at which each new one closes an idle one.")
@@ -57,6 +58,8 @@ type State struct {
 	// Status is nil while the node starts or does not answer.
 	Status  *api.NodeStatus
 	IsReady bool
+	// ClockOffset is 0 while the node starts.
+	ClockOffset time.Duration
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time
 	Connections       Connections
@@ -101,6 +104,7 @@ func (getState collector) Collect(output chan<- prometheus.Metric) {
 		collectStorage(output, state.Storage)
 	}
 	if state.Status != nil {
+		output <- prometheus.MustNewConstMetric(clockOffsetGauge, prometheus.GaugeValue, state.ClockOffset.Seconds())
 		collectLags(output, state.Status)
 		collectGauges(output, state.Status)
 		collectCounters(output, state.Status.Counters)

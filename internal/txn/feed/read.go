@@ -33,7 +33,7 @@ func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges)
 		s.leader.ConfirmLeadership(func() { s.startRead(call) })
 		return
 	}
-	wallTime, maxClock := s.leader.Runtime.GetWallTime(), s.LimitTimestamp(request.MaxClock)
+	wallTime, maxClock := s.leader.GetClampedTime(), s.LimitTimestamp(request.MaxClock)
 	timestamp, minClock := max(wallTime, maxClock), max(wallTime-int64(maxClockLag), maxClock)
 	pendingCount := 0
 	startRead := func() {

@@ -114,7 +114,7 @@ func (s *Service) handleSyncFeeds(call service.Call, sync *api.SyncFeeds) {
 	default:
 		s.pendingSyncCount++
 		// The wall time makes the start of a feed the time of its creation, even on idle partitions.
-		sync = &api.SyncFeeds{Catalog: sync.Catalog, MinClock: max(sync.MinClock, s.leader.Runtime.GetWallTime())}
+		sync = &api.SyncFeeds{Catalog: sync.Catalog, MinClock: max(sync.MinClock, s.leader.GetClampedTime())}
 		s.leader.Propose(&logpb.Command{Body: &logpb.Command_SyncFeeds{SyncFeeds: sync}}, func(storage.Effects) {
 			s.pendingSyncCount--
 			call.Respond(&api.Response{Timestamp: s.leader.Partition.State.Clock})
@@ -128,7 +128,7 @@ func (s *Service) Tick(isSweepDue bool) (isBusy bool) {
 	if !isSweepDue || s.isTrimming || !log.IsEnabled() {
 		return false
 	}
-	if timestamp := log.PlanTrim(s.leader.Runtime.GetWallTime(), s.leader.Loop.Now(), log.GetByteCount() > minReclaimedBytes && s.IsDiskFull()); timestamp != 0 {
+	if timestamp := log.PlanTrim(s.leader.GetClampedTime(), s.leader.Loop.Now(), log.GetByteCount() > minReclaimedBytes && s.IsDiskFull()); timestamp != 0 {
 		s.isTrimming = true
 		s.leader.Propose(&logpb.Command{Body: &logpb.Command_TrimChanges{TrimChanges: timestamp}}, func(storage.Effects) { s.isTrimming = false })
 	}

@@ -186,7 +186,7 @@ func (s *Service) proposeRestoreWrites(call service.Call, batch *api.RestoreWrit
 	if s.shedIfUnresolved(call) {
 		return
 	}
-	record := &logpb.TransactionRecord{Timestamp: s.leader.Runtime.GetWallTime()}
+	record := &logpb.TransactionRecord{Timestamp: s.leader.GetClampedTime()}
 	for _, write := range batch.Writes {
 		mutation := &api.Mutation{Key: write.Key, Value: write.Value}
 		if write.IsDelete {

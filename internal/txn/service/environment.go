@@ -45,6 +45,8 @@ type Environment struct {
 	Loop     *eventloop.Loop
 	Runtime  env.Runtime
 	Metrics  *metrics.Counters
+	// GetClampedTime returns the wall time that may advance a partition's clock. See package wallclock.
+	GetClampedTime func() int64
 	// ClusterTag is the cluster's current tag, or 0 if it is unknown.
 	ClusterTag api.TransactionTag
 	// GetRoute returns the route of a partition in the node's directory, or nil.

@@ -32,7 +32,7 @@ func (s *Service) LimitTimestamp(timestamp int64) int64 {
 func (s *Service) verifyTimestamp(timestamp int64) (isVerified bool) {
 	const partitionsPerInterval = 128
 	survey := &s.clockSurvey
-	if timestamp <= max(s.leader.Partition.State.Clock, s.leader.Runtime.GetWallTime()+int64(maxUnverifiedLead), survey.maxClock) {
+	if timestamp <= max(s.leader.Partition.State.Clock, s.leader.GetClampedTime()+int64(maxUnverifiedLead), survey.maxClock) {
 		return true
 	}
 	if s.leader.Loop.Now() < survey.nextTime {

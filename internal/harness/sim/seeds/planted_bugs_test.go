@@ -41,6 +41,7 @@ var plantedScenarios = []struct {
 	{"TestSeeds", sim.RunSeed, plantedBugs},
 	{"TestReplicaCheckSeeds", runReplicaCheckSeed, plantedDigestBugs},
 	{"TestRangeSeeds", runRangeSeed, plantedRangeBugs},
+	{"TestWrongClockSeeds", runWrongClockSeed, plantedWallClockBugs},
 	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
