@@ -74,13 +74,16 @@ period of alternating runs. 702112f cost 1,690 in that of the first two rows, an
 | The same build with 1 loop | | 1,048, 902 |
 | That change, the writer as a task, and 5 loops in place of 2 | 1,085, 1,097 | 1,006, 1,030 |
 
+With all later changes, those to replication included, the default took 959, 1,048 and 919, against 1,940, 2,009 and 1,778 for 702112f. That is 49 to 52%, and the
+target is 45%. The p99 was 12.6, 16.1 and 7.4 ms, against 13.0, 13.8 and 7.1.
+
 The writer as a task reverses the rejection of `io_submit` on a loop's thread. It is still a blocking system call, and a spare worker takes
 over after 10 ms, which is when the runtime would have noticed. On an idle log that takes 100 ms.
 
 ## Open
 
 - What remains at the low rate is mostly the kernel: 13% in sends, 12% in waking up, 8% in `io_submit`. Only fewer messages and syncs would help.
-- An idle node with 3,300 replicas took 2.5% of a core under `perf stat`, against a target of 2%. Half of that is waking threads, for pings, for the
+- An idle node with 3,300 replicas took 2.3% of a core, and one of three 3.1%, against a target of 2%. Half of that is waking threads, for pings, for the
   100 ms timers of `PaceRuntimeMonitor` and of Pebble's compaction scheduler, and for reading each thread's `schedstat`.
 - More loops divide the memory limit and the window to each peer.
 - The kernel destroys a process's asynchronous I/O context before it closes its sockets, so peers notice `kill -9` later. `bench failover --faults kill` gave
