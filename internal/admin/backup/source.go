@@ -8,8 +8,11 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // source is a full backup, or an archive at one timestamp.
@@ -84,6 +87,9 @@ func CopyRange(ctx context.Context, connections Connections, selection *api.Rang
 	if err != nil {
 		return Summary{}, err
 	}
+	if err := cancelEarlierCopies(ctx, connections.Cluster.GetRouter()); err != nil {
+		return Summary{}, err
+	}
 	// The check also reads, and so verifies, the backup.
 	step := &api.RestoreStep{Action: api.RestoreAction_RESTORE_ACTION_CHECK, RangeCopy: selection, Parallelism: uint32(options.Parallelism)}
 	if _, err := opened.executeStep(ctx, "checking", step); err != nil {
@@ -97,4 +103,12 @@ func CopyRange(ctx context.Context, connections Connections, selection *api.Rang
 		return Summary{}, fmt.Errorf("restore is incomplete; run it again: %w", err)
 	}
 	return summary, nil
+}
+
+func cancelEarlierCopies(ctx context.Context, routes *router.Router) error {
+	nodeIDs, err := tasks.ListNodeIDs(ctx, routes)
+	if err != nil {
+		return err
+	}
+	return tasks.NewDispatcher(routes, admin.NodeTimeout).CancelRangeCopies(ctx, nodeIDs)
 }

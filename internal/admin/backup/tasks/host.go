@@ -43,6 +43,8 @@ type Host struct {
 
 	mutex     sync.Mutex
 	tasksByID map[string]*task
+	// rangeCopies has the ID of each task that is writing into a live cluster, until its Execute has returned.
+	rangeCopies map[*task]string
 }
 
 type task struct {
@@ -58,6 +60,8 @@ func (h *Host) HandleRequest(request *api.BackupTask) *api.BackupTaskState {
 	defer h.mutex.Unlock()
 	current := h.tasksByID[request.GetId()]
 	switch {
+	case request.GetId() == rangeCopiesID:
+		return h.handleRangeCopies(request.IsCanceled)
 	case current != nil && request.IsCanceled:
 		h.removeTask(request.Id, current)
 	case current != nil:
@@ -90,9 +94,12 @@ func (h *Host) startTask(id string, spec *api.BackupTaskSpec) *task {
 		h.removeTask(id, started)
 	})
 	if h.tasksByID == nil {
-		h.tasksByID = map[string]*task{}
+		h.tasksByID, h.rangeCopies = map[string]*task{}, map[*task]string{}
 	}
 	h.tasksByID[id] = started
+	if step := spec.GetRestore().GetStep(); step.GetRangeCopy() != nil && step.Action == api.RestoreAction_RESTORE_ACTION_WRITE {
+		h.rangeCopies[started] = id
+	}
 	report := func(update func(*api.BackupTaskState)) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
@@ -101,7 +108,7 @@ func (h *Host) startTask(id string, spec *api.BackupTaskSpec) *task {
 	go func() {
 		err := h.Execute(ctx, spec, report)
 		report(func(state *api.BackupTaskState) {
-			switch {
+			switch delete(h.rangeCopies, started); {
 			case err == nil:
 				state.Phase = api.BackupTaskPhase_BACKUP_TASK_PHASE_DONE
 			case IsRefusal(err):
