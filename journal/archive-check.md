@@ -24,5 +24,6 @@ For the range copy, a stored timestamp that a rerun continues was rejected: an a
 - In that run, the exactly-once recipe got 18,618 right answers for 6,206 orders. Each was submitted three times at once, with deadlines of 2 to 300 ms. A third lacked funds, and half had their ledger row on another partition.
 - 30 deleted, flipped, truncated, emptied or swapped files: `verify` refused 20, and printed the same summary for 10.
 - A Kafka sink that was killed or fenced 30 times, and a gateway reader that was cut off 30 times, under switches, splits and transactions of 2.4 MB. In both runs, the replayed changes equaled the rows. The broker was the in-process imitation.
+- With 13 node kills, switches and splits: an import of 500,000 binary rows with repeated keys, its export and import as CSV, and three overlapping range copies all gave the expected rows. The import ended before it could be killed, so `--from-line` was not exercised.
 
-The Java reader and the S3 store were only read. Imports were not run under faults.
+The Java reader and the S3 store were only read.
