@@ -470,6 +470,9 @@ type Request struct {
 	//	*Request_ReadChanges
 	//	*Request_RecordNotice
 	//	*Request_LogCheck
+	//	*Request_GetSnapshots
+	//	*Request_UpdateSnapshot
+	//	*Request_SyncSnapshots
 	//	*Request_GetRoutes
 	//	*Request_GetNodeStatus
 	//	*Request_Drain
@@ -813,6 +816,33 @@ func (x *Request) GetLogCheck() *LogCheck {
 	return nil
 }
 
+func (x *Request) GetGetSnapshots() *GetSnapshots {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetSnapshots); ok {
+			return x.GetSnapshots
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetUpdateSnapshot() *UpdateSnapshot {
+	if x != nil {
+		if x, ok := x.Body.(*Request_UpdateSnapshot); ok {
+			return x.UpdateSnapshot
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSyncSnapshots() *SnapshotCatalog {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SyncSnapshots); ok {
+			return x.SyncSnapshots
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetRoutes() *GetRoutes {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetRoutes); ok {
@@ -1050,6 +1080,20 @@ type Request_LogCheck struct {
 	LogCheck *LogCheck `protobuf:"bytes,650,opt,name=log_check,json=logCheck,proto3,oneof"`
 }
 
+type Request_GetSnapshots struct {
+	GetSnapshots *GetSnapshots `protobuf:"bytes,680,opt,name=get_snapshots,json=getSnapshots,proto3,oneof"`
+}
+
+type Request_UpdateSnapshot struct {
+	UpdateSnapshot *UpdateSnapshot `protobuf:"bytes,681,opt,name=update_snapshot,json=updateSnapshot,proto3,oneof"`
+}
+
+type Request_SyncSnapshots struct {
+	// Makes a user partition drop the named pins that the catalog lacks, and pin its inactive snapshots
+	// where it still can. It ignores an older catalog. Answered with its pins as snapshot_catalog.
+	SyncSnapshots *SnapshotCatalog `protobuf:"bytes,682,opt,name=sync_snapshots,json=syncSnapshots,proto3,oneof"`
+}
+
 type Request_GetRoutes struct {
 	// Requests to the node.
 	GetRoutes *GetRoutes `protobuf:"bytes,32,opt,name=get_routes,json=getRoutes,proto3,oneof"`
@@ -1159,6 +1203,12 @@ func (*Request_RecordNotice) isRequest_Body() {}
 
 func (*Request_LogCheck) isRequest_Body() {}
 
+func (*Request_GetSnapshots) isRequest_Body() {}
+
+func (*Request_UpdateSnapshot) isRequest_Body() {}
+
+func (*Request_SyncSnapshots) isRequest_Body() {}
+
 func (*Request_GetRoutes) isRequest_Body() {}
 
 func (*Request_GetNodeStatus) isRequest_Body() {}
@@ -1230,6 +1280,7 @@ type Response struct {
 	GrantedPermitCount uint32           `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
 	CutReply           *CutReply        `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
 	FeedCatalog        *FeedCatalog     `protobuf:"bytes,510,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
+	SnapshotCatalog    *SnapshotCatalog `protobuf:"bytes,680,opt,name=snapshot_catalog,json=snapshotCatalog,proto3" json:"snapshot_catalog,omitempty"`
 	ChangePages        *ChangePages     `protobuf:"bytes,511,opt,name=change_pages,json=changePages,proto3" json:"change_pages,omitempty"`
 	BackupTaskState    *BackupTaskState `protobuf:"bytes,660,opt,name=backup_task_state,json=backupTaskState,proto3" json:"backup_task_state,omitempty"`
 	// RestoreBoundary.source_tags, in response to a Read without keys, range or snapshot.
@@ -1443,6 +1494,13 @@ func (x *Response) GetCutReply() *CutReply {
 func (x *Response) GetFeedCatalog() *FeedCatalog {
 	if x != nil {
 		return x.FeedCatalog
+	}
+	return nil
+}
+
+func (x *Response) GetSnapshotCatalog() *SnapshotCatalog {
+	if x != nil {
+		return x.SnapshotCatalog
 	}
 	return nil
 }
@@ -3977,7 +4035,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rarchive.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\x8a\x14\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xd8\x15\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -4017,7 +4075,10 @@ const file_client_proto_rawDesc = "" +
 	"sync_feeds\x18\x80\x04 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12<\n" +
 	"\fread_changes\x18\x81\x04 \x01(\v2\x16.handoffdb.ReadChangesH\x00R\vreadChanges\x12?\n" +
 	"\rrecord_notice\x18\xd9\x04 \x01(\v2\x17.handoffdb.RecordNoticeH\x00R\frecordNotice\x123\n" +
-	"\tlog_check\x18\x8a\x05 \x01(\v2\x13.handoffdb.LogCheckH\x00R\blogCheck\x125\n" +
+	"\tlog_check\x18\x8a\x05 \x01(\v2\x13.handoffdb.LogCheckH\x00R\blogCheck\x12?\n" +
+	"\rget_snapshots\x18\xa8\x05 \x01(\v2\x17.handoffdb.GetSnapshotsH\x00R\fgetSnapshots\x12E\n" +
+	"\x0fupdate_snapshot\x18\xa9\x05 \x01(\v2\x19.handoffdb.UpdateSnapshotH\x00R\x0eupdateSnapshot\x12D\n" +
+	"\x0esync_snapshots\x18\xaa\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\rsyncSnapshots\x125\n" +
 	"\n" +
 	"get_routes\x18  \x01(\v2\x14.handoffdb.GetRoutesH\x00R\tgetRoutes\x12B\n" +
 	"\x0fget_node_status\x18! \x01(\v2\x18.handoffdb.GetNodeStatusH\x00R\rgetNodeStatus\x12(\n" +
@@ -4038,7 +4099,7 @@ const file_client_proto_rawDesc = "" +
 	"renewLease\x126\n" +
 	"\n" +
 	"get_digest\x18\x8b\x05 \x01(\v2\x14.handoffdb.GetDigestH\x00R\tgetDigestB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\x97\f\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xdf\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -4067,7 +4128,8 @@ const file_client_proto_rawDesc = "" +
 	"\x14has_lasting_overload\x18K \x01(\bR\x12hasLastingOverload\x120\n" +
 	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\x120\n" +
 	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12:\n" +
-	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogR\vfeedCatalog\x12:\n" +
+	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogR\vfeedCatalog\x12F\n" +
+	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\x0fsnapshotCatalog\x12:\n" +
 	"\fchange_pages\x18\xff\x03 \x01(\v2\x16.handoffdb.ChangePagesR\vchangePages\x12G\n" +
 	"\x11backup_task_state\x18\x94\x05 \x01(\v2\x1a.handoffdb.BackupTaskStateR\x0fbackupTaskState\x12\x1f\n" +
 	"\vsource_tags\x18y \x03(\x06R\n" +
@@ -4389,29 +4451,32 @@ var file_client_proto_goTypes = []any{
 	(*ReadChanges)(nil),            // 47: handoffdb.ReadChanges
 	(*RecordNotice)(nil),           // 48: handoffdb.RecordNotice
 	(*LogCheck)(nil),               // 49: handoffdb.LogCheck
-	(*ResumePartition)(nil),        // 50: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 51: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 52: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 53: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 54: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 55: handoffdb.Bootstrap
-	(*BackupTask)(nil),             // 56: handoffdb.BackupTask
-	(*RenewLease)(nil),             // 57: handoffdb.RenewLease
-	(*GetDigest)(nil),              // 58: handoffdb.GetDigest
-	(*Route)(nil),                  // 59: handoffdb.Route
-	(*Routes)(nil),                 // 60: handoffdb.Routes
-	(*NodeStatus)(nil),             // 61: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 62: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 63: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 64: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 65: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 66: handoffdb.CutReply
-	(*FeedCatalog)(nil),            // 67: handoffdb.FeedCatalog
-	(*ChangePages)(nil),            // 68: handoffdb.ChangePages
-	(*BackupTaskState)(nil),        // 69: handoffdb.BackupTaskState
-	(*ReplicaDigest)(nil),          // 70: handoffdb.ReplicaDigest
-	(*ClusterUpgrade)(nil),         // 71: handoffdb.ClusterUpgrade
-	(*ClusterPolicy)(nil),          // 72: handoffdb.ClusterPolicy
+	(*GetSnapshots)(nil),           // 50: handoffdb.GetSnapshots
+	(*UpdateSnapshot)(nil),         // 51: handoffdb.UpdateSnapshot
+	(*SnapshotCatalog)(nil),        // 52: handoffdb.SnapshotCatalog
+	(*ResumePartition)(nil),        // 53: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 54: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 55: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 56: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 57: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 58: handoffdb.Bootstrap
+	(*BackupTask)(nil),             // 59: handoffdb.BackupTask
+	(*RenewLease)(nil),             // 60: handoffdb.RenewLease
+	(*GetDigest)(nil),              // 61: handoffdb.GetDigest
+	(*Route)(nil),                  // 62: handoffdb.Route
+	(*Routes)(nil),                 // 63: handoffdb.Routes
+	(*NodeStatus)(nil),             // 64: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 65: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 66: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 67: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 68: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 69: handoffdb.CutReply
+	(*FeedCatalog)(nil),            // 70: handoffdb.FeedCatalog
+	(*ChangePages)(nil),            // 71: handoffdb.ChangePages
+	(*BackupTaskState)(nil),        // 72: handoffdb.BackupTaskState
+	(*ReplicaDigest)(nil),          // 73: handoffdb.ReplicaDigest
+	(*ClusterUpgrade)(nil),         // 74: handoffdb.ClusterUpgrade
+	(*ClusterPolicy)(nil),          // 75: handoffdb.ClusterPolicy
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -4440,63 +4505,67 @@ var file_client_proto_depIdxs = []int32{
 	47, // 23: handoffdb.Request.read_changes:type_name -> handoffdb.ReadChanges
 	48, // 24: handoffdb.Request.record_notice:type_name -> handoffdb.RecordNotice
 	49, // 25: handoffdb.Request.log_check:type_name -> handoffdb.LogCheck
-	36, // 26: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	37, // 27: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	41, // 28: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	38, // 29: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	40, // 30: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	39, // 31: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	50, // 32: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	51, // 33: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	52, // 34: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	53, // 35: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	54, // 36: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	55, // 37: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	56, // 38: handoffdb.Request.backup_task:type_name -> handoffdb.BackupTask
-	57, // 39: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
-	58, // 40: handoffdb.Request.get_digest:type_name -> handoffdb.GetDigest
-	11, // 41: handoffdb.Response.error:type_name -> handoffdb.Error
-	19, // 42: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	25, // 43: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	59, // 44: handoffdb.Response.route:type_name -> handoffdb.Route
-	10, // 45: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	60, // 46: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	61, // 47: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	62, // 48: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	63, // 49: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	64, // 50: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	65, // 51: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	66, // 52: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	67, // 53: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
-	68, // 54: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
-	69, // 55: handoffdb.Response.backup_task_state:type_name -> handoffdb.BackupTaskState
-	8,  // 56: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
-	70, // 57: handoffdb.Response.digest:type_name -> handoffdb.ReplicaDigest
-	1,  // 58: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	59, // 59: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 60: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 61: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	17, // 62: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	18, // 63: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	12, // 64: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	13, // 65: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	15, // 66: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	16, // 67: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	12, // 68: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	14, // 69: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	13, // 70: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	25, // 71: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 72: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 73: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	16, // 74: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	16, // 75: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
-	71, // 76: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	72, // 77: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	50, // 26: handoffdb.Request.get_snapshots:type_name -> handoffdb.GetSnapshots
+	51, // 27: handoffdb.Request.update_snapshot:type_name -> handoffdb.UpdateSnapshot
+	52, // 28: handoffdb.Request.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
+	36, // 29: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	37, // 30: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	41, // 31: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	38, // 32: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	40, // 33: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	39, // 34: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	53, // 35: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	54, // 36: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	55, // 37: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	56, // 38: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	57, // 39: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	58, // 40: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	59, // 41: handoffdb.Request.backup_task:type_name -> handoffdb.BackupTask
+	60, // 42: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
+	61, // 43: handoffdb.Request.get_digest:type_name -> handoffdb.GetDigest
+	11, // 44: handoffdb.Response.error:type_name -> handoffdb.Error
+	19, // 45: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	25, // 46: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	62, // 47: handoffdb.Response.route:type_name -> handoffdb.Route
+	10, // 48: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	63, // 49: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	64, // 50: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	65, // 51: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	66, // 52: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	67, // 53: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	68, // 54: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	69, // 55: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	70, // 56: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
+	52, // 57: handoffdb.Response.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	71, // 58: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
+	72, // 59: handoffdb.Response.backup_task_state:type_name -> handoffdb.BackupTaskState
+	8,  // 60: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
+	73, // 61: handoffdb.Response.digest:type_name -> handoffdb.ReplicaDigest
+	1,  // 62: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	62, // 63: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 64: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 65: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	17, // 66: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	18, // 67: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	12, // 68: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	13, // 69: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	15, // 70: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	16, // 71: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	12, // 72: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	14, // 73: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	13, // 74: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	25, // 75: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 76: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 77: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	16, // 78: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	16, // 79: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	74, // 80: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	75, // 81: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -4511,6 +4580,7 @@ func file_client_proto_init() {
 	file_feed_proto_init()
 	file_identity_proto_init()
 	file_lease_proto_init()
+	file_named_snapshot_proto_init()
 	file_replica_check_proto_init()
 	file_restore_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
@@ -4538,6 +4608,9 @@ func file_client_proto_init() {
 		(*Request_ReadChanges)(nil),
 		(*Request_RecordNotice)(nil),
 		(*Request_LogCheck)(nil),
+		(*Request_GetSnapshots)(nil),
+		(*Request_UpdateSnapshot)(nil),
+		(*Request_SyncSnapshots)(nil),
 		(*Request_GetRoutes)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_Drain)(nil),

@@ -17,12 +17,14 @@ const (
 	MaxChangeBytes = 2 << 20
 )
 
-var feedNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
 
 // ValidateFeedName checks the name of a feed.
-func ValidateFeedName(name string) error {
-	if !feedNamePattern.MatchString(name) {
-		return fmt.Errorf("feed name is %.80q, expected 1 to 64 letters, digits, '_', '.' or '-', starting with a letter or digit", name)
+func ValidateFeedName(name string) error { return validateName("feed", name) }
+
+func validateName(kind, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s name is %.80q, expected 1 to 64 letters, digits, '_', '.' or '-', starting with a letter or digit", kind, name)
 	}
 	return nil
 }

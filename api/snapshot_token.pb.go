@@ -35,8 +35,10 @@ type SnapshotToken struct {
 	TimeoutMs   uint32 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// A ClusterIdentity, or empty at format version 1.
 	ClusterIdentity string `protobuf:"bytes,8,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The token reads a named snapshot, and has no pins of its own.
+	IsNamed       bool `protobuf:"varint,680,opt,name=is_named,json=isNamed,proto3" json:"is_named,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotToken) Reset() {
@@ -125,11 +127,18 @@ func (x *SnapshotToken) GetClusterIdentity() string {
 	return ""
 }
 
+func (x *SnapshotToken) GetIsNamed() bool {
+	if x != nil {
+		return x.IsNamed
+	}
+	return false
+}
+
 var File_snapshot_token_proto protoreflect.FileDescriptor
 
 const file_snapshot_token_proto_rawDesc = "" +
 	"\n" +
-	"\x14snapshot_token.proto\x12\thandoffdb\"\x82\x02\n" +
+	"\x14snapshot_token.proto\x12\thandoffdb\"\x9e\x02\n" +
 	"\rSnapshotToken\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\x12\x1c\n" +
@@ -141,7 +150,8 @@ const file_snapshot_token_proto_rawDesc = "" +
 	"pinned_end\x18\x06 \x01(\fR\tpinnedEnd\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\x12)\n" +
-	"\x10cluster_identity\x18\b \x01(\tR\x0fclusterIdentityB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\x10cluster_identity\x18\b \x01(\tR\x0fclusterIdentity\x12\x1a\n" +
+	"\bis_named\x18\xa8\x05 \x01(\bR\aisNamedB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_snapshot_token_proto_rawDescOnce sync.Once

@@ -50,6 +50,18 @@ func (m *SnapshotToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNamed {
+		i--
+		if m.IsNamed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ClusterIdentity) > 0 {
 		i -= len(m.ClusterIdentity)
 		copy(dAtA[i:], m.ClusterIdentity)
@@ -138,6 +150,9 @@ func (m *SnapshotToken) SizeVT() (n int) {
 	l = len(m.ClusterIdentity)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsNamed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -388,6 +403,26 @@ func (m *SnapshotToken) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterIdentity = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 680:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNamed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNamed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -647,6 +682,26 @@ func (m *SnapshotToken) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterIdentity = stringValue
 			iNdEx = postIndex
+		case 680:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNamed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNamed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,7 +57,7 @@ func (c *Client) ScanDetachedSnapshot(ctx context.Context, token SnapshotToken, 
 // CloseDetachedSnapshot is Snapshot.Close for the snapshot of token. It may be repeated.
 func (c *Client) CloseDetachedSnapshot(ctx context.Context, token SnapshotToken) error {
 	s, state, err := c.resumeSnapshot(token)
-	if err != nil || !api.IsBeforeEnd(state.Start, state.End) {
+	if err != nil || state.IsNamed || !api.IsBeforeEnd(state.Start, state.End) {
 		return err
 	}
 	if s.pins.Spans, err = c.router.LookupRange(ctx, state.PinnedStart, state.PinnedEnd, 0); err != nil {

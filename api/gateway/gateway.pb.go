@@ -1526,7 +1526,10 @@ type OpenSnapshotRequest struct {
 	// Empty for the end of the key space.
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The lifetime of the snapshot, at most 24 hours. 0 means 5 minutes.
-	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// If not empty, opens the range in this named snapshot, and waits until its time. timeout_ms is
+	// then ignored, and the token needs no CloseSnapshot.
+	Name          string `protobuf:"bytes,680,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1583,13 @@ func (x *OpenSnapshotRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *OpenSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type OpenSnapshotResponse struct {
@@ -2602,12 +2612,13 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\vScanRequest\x121\n" +
 	"\x05range\x18\x01 \x01(\v2\x1b.handoffdb.gateway.v1.RangeR\x05range\"=\n" +
 	"\fScanResponse\x12-\n" +
-	"\x04rows\x18\x01 \x03(\v2\x19.handoffdb.gateway.v1.RowR\x04rows\"\\\n" +
+	"\x04rows\x18\x01 \x03(\v2\x19.handoffdb.gateway.v1.RowR\x04rows\"q\n" +
 	"\x13OpenSnapshotRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"[\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x13\n" +
+	"\x04name\x18\xa8\x05 \x01(\tR\x04name\"[\n" +
 	"\x14OpenSnapshotResponse\x12%\n" +
 	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x92\x01\n" +

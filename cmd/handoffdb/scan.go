@@ -16,6 +16,7 @@ import (
 func init() {
 	var limit uint64
 	var isReversed bool
+	var snapshotName string
 	command := &cobra.Command{
 		Use:   "scan START END",
 		Short: "List the rows of a key range",
@@ -30,16 +31,27 @@ locks. An empty END is the end of the key space.`,
 			}
 			printer := rowPrinter{output: bufio.NewWriter(command.OutOrStdout())}
 			err = runConnected(command, client.Connect, func(ctx context.Context, database *client.Client) error {
-				if isReversed {
-					return printer.printRows(database.ScanReverse(ctx, start, end, limit))
+				if command.Flags().Changed("snapshot") {
+					snapshot, err := database.OpenNamedSnapshot(ctx, snapshotName, start, end)
+					if err != nil {
+						return err
+					}
+					if isReversed {
+						return printer.printRows(snapshot.ScanReverse(ctx, start, end), limit)
+					}
+					return printer.printRows(snapshot.Scan(ctx, start, end), limit)
 				}
-				return printer.printRows(database.ScanWithLimit(ctx, start, end, limit))
+				if isReversed {
+					return printer.printRows(database.ScanReverse(ctx, start, end, limit), limit)
+				}
+				return printer.printRows(database.ScanWithLimit(ctx, start, end, limit), limit)
 			})
 			return errors.Join(err, printer.printEnd(err))
 		},
 	}
 	command.Flags().Uint64Var(&limit, "limit", 0, "maximum row count; 0 is unlimited")
 	command.Flags().BoolVar(&isReversed, "reverse", false, "list the rows in descending order, from the last one before END")
+	command.Flags().StringVar(&snapshotName, "snapshot", "", "read the named snapshot `NAME`, and wait until its time")
 	addRequestCommand(addKeyFormatFlag(command))
 }
 
@@ -49,13 +61,18 @@ type rowPrinter struct {
 	hasOpenList bool
 }
 
-func (p *rowPrinter) printRows(rows iter.Seq2[client.Row, error]) error {
+// printRows stops after limit rows, unless that is 0.
+func (p *rowPrinter) printRows(rows iter.Seq2[client.Row, error], limit uint64) error {
+	var rowCount uint64
 	for row, err := range rows {
 		if err != nil {
 			return err
 		}
 		if err := p.printRow(row); err != nil {
 			return err
+		}
+		if rowCount++; rowCount == limit {
+			break
 		}
 	}
 	return nil

@@ -102,13 +102,13 @@ func ClassifyError(err error) (codes.Code, metadata.MD) {
 		return codes.ResourceExhausted, metadata.Join(metadata.Pairs(causeTrailer, "disk-full"), newRetryTrailer(overloaded.RetryAfter))
 	case errors.As(err, &overloaded):
 		return codes.ResourceExhausted, newRetryTrailer(overloaded.RetryAfter)
-	case errors.Is(err, client.ErrFeedNotFound):
+	case errors.Is(err, client.ErrFeedNotFound), errors.Is(err, client.ErrSnapshotNotFound):
 		return codes.NotFound, nil
 	case errors.Is(err, client.ErrFeedExpired):
 		return codes.OutOfRange, nil
 	case errors.Is(err, client.ErrFeedInterrupted):
 		return codes.DataLoss, nil
-	case errors.As(err, new(*client.InvalidError)):
+	case errors.As(err, new(*client.InvalidError)), errors.Is(err, client.ErrSnapshotPending):
 		return codes.InvalidArgument, nil
 	}
 	return codes.Unavailable, nil

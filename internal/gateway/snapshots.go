@@ -15,8 +15,13 @@ func (s *service) OpenSnapshot(ctx context.Context, request *gatewayapi.OpenSnap
 	if err != nil {
 		return nil, err
 	}
-	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, client.DefaultTransactionTimeout)
-	token, err := database.OpenDetachedSnapshot(ctx, request.Start, request.End, timeout)
+	var token client.SnapshotToken
+	if request.Name != "" {
+		token, err = database.OpenDetachedNamedSnapshot(ctx, request.Name, request.Start, request.End)
+	} else {
+		timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, client.DefaultTransactionTimeout)
+		token, err = database.OpenDetachedSnapshot(ctx, request.Start, request.End, timeout)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,8 @@ func authorizeRole(role Role, request *api.Request) error {
 	default:
 		return fmt.Errorf("certificate has role %q, but this request requires %q", role, RoleAdmin)
 	}
-	if request.PartitionId == api.MetadataPartitionID && request.GetGetFeeds() == nil || slices.Contains(request.GetCommit().GetParticipants(), api.MetadataPartitionID) ||
+	isCatalogRead := request.GetGetFeeds() != nil || request.GetGetSnapshots() != nil
+	if request.PartitionId == api.MetadataPartitionID && !isCatalogRead || slices.Contains(request.GetCommit().GetParticipants(), api.MetadataPartitionID) ||
 		slices.Contains(request.GetFinish().GetOutcome().GetParticipants(), api.MetadataPartitionID) {
 		return fmt.Errorf("certificate has role %q, but the metadata partition requires %q", role, RoleAdmin)
 	}

@@ -70,6 +70,7 @@ var permissions = map[protoreflect.Name]struct {
 		"read_changes.queries.start": useRangeStart, "read_changes.queries.end": useKey, "read_changes.queries.position.transaction_id": useUnchecked,
 	}},
 	"get_feeds": {readers, nil}, "update_feed": {}, "sync_feeds": {},
+	"get_snapshots": {readers, nil}, "update_snapshot": {}, "sync_snapshots": {},
 	"backup_task": {},
 
 	"get_node_status": {readers, nil}, "list_transactions": {readers, nil},
@@ -175,7 +176,7 @@ func TestEveryRequestTypeAgainstEveryRoleAndForeignPrefix(t *testing.T) {
 			isAdministrator := caller.Role == RoleAdmin || caller.Role == RoleNode
 			isPermitted := isAdministrator || slices.Contains(permission.roles, caller.Role) && (!caller.IsRestricted() || permission.fields != nil)
 			checkRequest(newRequest(1), isPermitted)
-			checkRequest(newRequest(api.MetadataPartitionID), isAdministrator || isPermitted && body.Name() == "get_feeds")
+			checkRequest(newRequest(api.MetadataPartitionID), isAdministrator || isPermitted && (body.Name() == "get_feeds" || body.Name() == "get_snapshots"))
 			for path, use := range permission.fields {
 				request := newRequest(1)
 				fillField(request.ProtoReflect(), path, use, true)

@@ -67,6 +67,8 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.State.Restore = body.RestoreState
 	case *logpb.Command_RestoreRows:
 		p.Changes.EndFeeds(api.ChangePageStatus_CHANGE_PAGE_STATUS_RESTORED, min(p.GetResolvedTimestamp(), p.State.Clock-1))
+		// A snapshot at a time during the restore would have only a part of its rows.
+		p.History.dropAllNamedPins()
 		p.commitWrites(body.RestoreRows, p.Clock.assignTimestamp(body.RestoreRows))
 	case *logpb.Command_ResolveIntentBytes:
 		p.resolveIntentBatch(int(body.ResolveIntentBytes))
@@ -101,6 +103,10 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.Changes.ApplyCatalog(body.SyncFeeds.Catalog)
 	case *logpb.Command_TrimChanges:
 		p.Changes.ApplyTrim(body.TrimChanges)
+	case *logpb.Command_SnapshotCatalog:
+		p.State.SnapshotCatalog = body.SnapshotCatalog
+	case *logpb.Command_SyncSnapshots:
+		p.History.applySnapshotCatalog(body.SyncSnapshots)
 	case *logpb.Command_TrimUndoCount:
 		p.History.trimUndoRecords(int(body.TrimUndoCount))
 	}
@@ -168,6 +174,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state.ExpiryTimestamp, state.PurgedBefore = p.State.ExpiryTimestamp, p.Outcomes.GetPurgeLimit()
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore
 	state.Pins, state.InheritedFrom = append(state.Pins, p.State.Pins...), inheritedFrom
+	state.NamedPins = p.State.NamedPins
 	state.ChangeLog = p.Changes.ApplySplit(child)
 	childPartition := p.store.newPartition(state, now)
 	p.Handoff.passToChild(&childPartition.Handoff)

@@ -14,14 +14,18 @@ import (
 // versions cost nothing while no snapshot needs them.
 type History struct {
 	keySpace
-	// History changes Pins, UndoSequence and UndoCursor of state.
+	// History changes Pins, NamedPins, UndoSequence and UndoCursor of state.
 	state *logpb.PartitionState
 	clock *Clock
 	// pinDeadlines are on this process's monotonic clock. A restart only postpones them.
 	pinDeadlines map[uint64]time.Duration
 }
 
-func (h *History) hasPins() bool { return len(h.state.Pins) > 0 }
+// KeepsUndoRecords reports whether a write saves the row that it replaces. For a named snapshot that begins once the
+// clock exceeds its timestamp, since no write has a timestamp above the clock.
+func (h *History) KeepsUndoRecords() bool {
+	return len(h.state.Pins) > 0 || h.state.Clock > h.getLowestNamedTimestamp()
+}
 
 func (h *History) saveUndoRecord(write *api.Mutation, timestamp int64, previous *api.Value) {
 	h.state.UndoSequence++
@@ -38,7 +42,7 @@ func (h *History) restartUndoTrim() {
 }
 
 // trimUndoRecords deletes, for each key, the records before the first one that
-// the oldest pin needs.
+// the lowest pinned timestamp needs.
 func (h *History) trimUndoRecords(maxCount int) {
 	span := h.makeUndoSpan(nil, h.state.Partition.End)
 	if span.Start = h.state.UndoCursor; len(span.Start) == 0 {
@@ -49,7 +53,8 @@ func (h *History) trimUndoRecords(maxCount int) {
 	h.state.UndoCursor = nil
 	var neededPrefix []byte
 	run := deletionRun{store: h.store, start: span.Start}
-	if len(h.state.Pins) == 0 {
+	keepsRecords, lowestTimestamp := h.KeepsUndoRecords(), h.getLowestPinnedTimestamp()
+	if !keepsRecords {
 		// No record precedes the cursor, so this range deletion replaces the earlier ones.
 		run.start = makeUndoPrefix(h.table, h.state.Partition.Start)
 	}
@@ -66,7 +71,7 @@ func (h *History) trimUndoRecords(maxCount int) {
 			return
 		case isNeeded:
 			run.deleteBefore(key)
-		case len(h.state.Pins) > 0 && api.MustUnmarshal(iterator.Value(), &logpb.UndoRecord{}).Timestamp > h.state.Pins[0].Timestamp:
+		case keepsRecords && api.MustUnmarshal(iterator.Value(), &logpb.UndoRecord{}).Timestamp > lowestTimestamp:
 			neededPrefix = bytes.Clone(getUndoPrefix(key))
 			run.deleteBefore(key)
 		default:

@@ -112,9 +112,10 @@ func (h *History) applyUnpin(snapshotID uint64) {
 	if index < 0 {
 		return
 	}
+	isLowest := index == 0 && h.state.Pins[0].Timestamp < h.getLowestNamedTimestamp()
 	h.state.Pins = slices.Delete(h.state.Pins, index, index+1)
 	delete(h.pinDeadlines, snapshotID)
-	if index == 0 && len(h.state.UndoCursor) == 0 || len(h.state.Pins) == 0 {
+	if isLowest && len(h.state.UndoCursor) == 0 || !h.KeepsUndoRecords() {
 		h.restartUndoTrim()
 	}
 }

@@ -195,7 +195,7 @@ func (r *Rows) newEngineSource(span engine.Span, isReversed bool, prefixLength i
 
 func (r *Rows) writeRow(write *api.Mutation, timestamp int64) {
 	r.journal.recordKey(write.Key)
-	isIncrement, keepsHistory := write.Kind == api.MutationKind_MUTATION_KIND_ADD, r.history.hasPins()
+	isIncrement, keepsHistory := write.Kind == api.MutationKind_MUTATION_KIND_ADD, r.history.KeepsUndoRecords()
 	var previous *api.Value
 	if isIncrement || keepsHistory {
 		value, found := r.getRow(r.store.formatRowKey(r.table, write.Key))

@@ -47,6 +47,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 			p = s.newPartition(newState(partition), now)
 			p.State.UndoSequence, p.State.Restore = survivor.State.UndoSequence, survivor.State.Restore
 			p.State.ExpiryTimestamp, p.State.Pins = survivor.State.ExpiryTimestamp, slices.Clone(survivor.State.Pins)
+			p.State.NamedPins = survivor.State.NamedPins
 		}
 		state := p.State
 		state.Partition, state.AppliedTerm, state.AppliedIndex = partition, partition.Generation, partition.Generation*entriesPerGeneration
@@ -56,6 +57,7 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 		if lostBefore != 0 {
 			// An open snapshot may have included a lost commit.
 			state.Pins = nil
+			p.History.dropAllNamedPins()
 		}
 		p.LoadTime = now
 		p.History.restartUndoTrim()

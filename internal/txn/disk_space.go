@@ -144,7 +144,7 @@ func (g *diskGate) checkDiskSpace(buffered, mutations []*api.Mutation) *api.Resp
 	remedy := "accepts only reads and deletes until space is freed"
 	if hasOnlyDeletes(buffered, mutations) {
 		hasDeletes := len(buffered)+len(mutations) > 0
-		if !hasDeletes || len(g.leader.Partition.State.Pins) == 0 || shortage.State != api.DiskState_DISK_STATE_EXHAUSTED {
+		if !hasDeletes || !g.leader.Partition.History.KeepsUndoRecords() || shortage.State != api.DiskState_DISK_STATE_EXHAUSTED {
 			return nil
 		}
 		remedy = "accepts deletes only while no snapshot or scan is open"

@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/retention"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 	"github.com/handoffdb/handoffdb/internal/txn/snapshot"
+	"github.com/handoffdb/handoffdb/internal/txn/snapshotcatalog"
 )
 
 // startServices creates the services of a leadership. A new one is added to m.services, and to
@@ -45,13 +46,14 @@ func (m *Manager) startServices(replica Replica) {
 	})
 
 	m.handlers = [requests.HandlerCount]func(Call){
-		requests.HandlerTransactions: m.handleTransactionCall,
-		requests.HandlerReads:        m.reader.handleRead,
-		requests.HandlerSnapshots:    m.snapshots.HandleCall,
-		requests.HandlerCuts:         m.cuts.HandleCall,
-		requests.HandlerFeeds:        m.feeds.HandleCall,
-		requests.HandlerRestore:      m.restore.HandleCall,
-		requests.HandlerResolver:     m.resolver.HandleCall,
+		requests.HandlerTransactions:    m.handleTransactionCall,
+		requests.HandlerReads:           m.reader.handleRead,
+		requests.HandlerSnapshots:       m.snapshots.HandleCall,
+		requests.HandlerSnapshotCatalog: snapshotcatalog.NewService(leader, replica).HandleCall,
+		requests.HandlerCuts:            m.cuts.HandleCall,
+		requests.HandlerFeeds:           m.feeds.HandleCall,
+		requests.HandlerRestore:         m.restore.HandleCall,
+		requests.HandlerResolver:        m.resolver.HandleCall,
 	}
 	m.services = []service.Service{
 		retention.NewService(leader, view, func() *purge.Summary { return m.PurgeSummary }),

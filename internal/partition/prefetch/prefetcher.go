@@ -98,7 +98,7 @@ func (l *EntryLoads) finishLoad() {
 // those of all writes, for their undo records. A leader has read the rows of its additions already.
 // If the entries read more than a step, the rows of the large ones stay in memory until they are applied.
 func (p *Prefetcher) LoadEntries(state *storage.Partition, entries []raftlog.Entry, isLeader bool, loads *EntryLoads) {
-	hasPin := len(state.State.Pins) > 0
+	hasPin := state.History.KeepsUndoRecords()
 	if len(entries) == 0 || isLeader && !hasPin {
 		return
 	}

@@ -20,6 +20,9 @@ const FiveVoters Feature = 4
 // LossCounts puts the loss counts of the participants in prepare records and status queries.
 const LossCounts Feature = 4
 
+// NamedSnapshots adds the catalog of snapshots, their pins and their log entries.
+const NamedSnapshots Feature = 4
+
 // OwnerTags admits certificates with key prefixes, whose transaction IDs have an api.OwnerTag.
 const OwnerTags Feature = 4
 

@@ -55,6 +55,8 @@ type Command struct {
 	//	*Command_SyncFeeds
 	//	*Command_TrimChanges
 	//	*Command_CheckId
+	//	*Command_SnapshotCatalog
+	//	*Command_SyncSnapshots
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,6 +324,24 @@ func (x *Command) GetCheckId() uint64 {
 	return 0
 }
 
+func (x *Command) GetSnapshotCatalog() *api.SnapshotCatalog {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SnapshotCatalog); ok {
+			return x.SnapshotCatalog
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSyncSnapshots() *api.SnapshotCatalog {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SyncSnapshots); ok {
+			return x.SyncSnapshots
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -442,6 +462,15 @@ type Command_CheckId struct {
 	CheckId uint64 `protobuf:"fixed64,650,opt,name=check_id,json=checkId,proto3,oneof"`
 }
 
+type Command_SnapshotCatalog struct {
+	// Replaces PartitionState.snapshot_catalog. This command and the next need format version 4.
+	SnapshotCatalog *api.SnapshotCatalog `protobuf:"bytes,680,opt,name=snapshot_catalog,json=snapshotCatalog,proto3,oneof"`
+}
+
+type Command_SyncSnapshots struct {
+	SyncSnapshots *api.SnapshotCatalog `protobuf:"bytes,681,opt,name=sync_snapshots,json=syncSnapshots,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -491,6 +520,10 @@ func (*Command_SyncFeeds) isCommand_Body() {}
 func (*Command_TrimChanges) isCommand_Body() {}
 
 func (*Command_CheckId) isCommand_Body() {}
+
+func (*Command_SnapshotCatalog) isCommand_Body() {}
+
+func (*Command_SyncSnapshots) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1609,7 +1642,11 @@ type PartitionState struct {
 	// Only in the metadata partition.
 	FeedCatalog *api.FeedCatalog `protobuf:"bytes,510,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
 	// Absent until the first SyncFeeds.
-	ChangeLog     *ChangeLogState `protobuf:"bytes,511,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
+	ChangeLog *ChangeLogState `protobuf:"bytes,511,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
+	// Only in the metadata partition.
+	SnapshotCatalog *api.SnapshotCatalog `protobuf:"bytes,680,opt,name=snapshot_catalog,json=snapshotCatalog,proto3" json:"snapshot_catalog,omitempty"`
+	// The named snapshots that a user partition has pinned, without their names, and the version of its latest catalog.
+	NamedPins     *api.SnapshotCatalog `protobuf:"bytes,681,opt,name=named_pins,json=namedPins,proto3" json:"named_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1801,6 +1838,20 @@ func (x *PartitionState) GetFeedCatalog() *api.FeedCatalog {
 func (x *PartitionState) GetChangeLog() *ChangeLogState {
 	if x != nil {
 		return x.ChangeLog
+	}
+	return nil
+}
+
+func (x *PartitionState) GetSnapshotCatalog() *api.SnapshotCatalog {
+	if x != nil {
+		return x.SnapshotCatalog
+	}
+	return nil
+}
+
+func (x *PartitionState) GetNamedPins() *api.SnapshotCatalog {
+	if x != nil {
+		return x.NamedPins
 	}
 	return nil
 }
@@ -2321,7 +2372,7 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\n" +
-	"feed.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xf8\t\n" +
+	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\x88\v\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2351,7 +2402,9 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"sync_feeds\x18\xff\x03 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12$\n" +
 	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChanges\x12\x1c\n" +
-	"\bcheck_id\x18\x8a\x05 \x01(\x06H\x00R\acheckIdB\x06\n" +
+	"\bcheck_id\x18\x8a\x05 \x01(\x06H\x00R\acheckId\x12H\n" +
+	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\x0fsnapshotCatalog\x12D\n" +
+	"\x0esync_snapshots\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\rsyncSnapshotsB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2441,7 +2494,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"snapshotId\x12-\n" +
 	"\x12reported_timestamp\x18\x02 \x01(\x03R\x11reportedTimestamp\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xa6\b\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xaa\t\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -2470,7 +2523,10 @@ const file_logpb_log_proto_rawDesc = "" +
 	"last_split\x18[ \x01(\v2\x15.handoffdb.SplitPointR\tlastSplit\x12:\n" +
 	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogR\vfeedCatalog\x129\n" +
 	"\n" +
-	"change_log\x18\xff\x03 \x01(\v2\x19.handoffdb.ChangeLogStateR\tchangeLog\"M\n" +
+	"change_log\x18\xff\x03 \x01(\v2\x19.handoffdb.ChangeLogStateR\tchangeLog\x12F\n" +
+	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\x0fsnapshotCatalog\x12:\n" +
+	"\n" +
+	"named_pins\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\tnamedPins\"M\n" +
 	"\n" +
 	"SplitPoint\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12)\n" +
@@ -2566,13 +2622,14 @@ var file_logpb_log_proto_goTypes = []any{
 	(*api.CutRecord)(nil),         // 28: handoffdb.CutRecord
 	(*api.FeedCatalog)(nil),       // 29: handoffdb.FeedCatalog
 	(*api.SyncFeeds)(nil),         // 30: handoffdb.SyncFeeds
-	(*api.Mutation)(nil),          // 31: handoffdb.Mutation
-	(*api.TransactionHeader)(nil), // 32: handoffdb.TransactionHeader
-	(api.AbortCause)(0),           // 33: handoffdb.AbortCause
-	(*api.Value)(nil),             // 34: handoffdb.Value
-	(*api.Descriptor)(nil),        // 35: handoffdb.Descriptor
-	(*ChangeLogState)(nil),        // 36: handoffdb.ChangeLogState
-	(*api.ReplicaProgress)(nil),   // 37: handoffdb.ReplicaProgress
+	(*api.SnapshotCatalog)(nil),   // 31: handoffdb.SnapshotCatalog
+	(*api.Mutation)(nil),          // 32: handoffdb.Mutation
+	(*api.TransactionHeader)(nil), // 33: handoffdb.TransactionHeader
+	(api.AbortCause)(0),           // 34: handoffdb.AbortCause
+	(*api.Value)(nil),             // 35: handoffdb.Value
+	(*api.Descriptor)(nil),        // 36: handoffdb.Descriptor
+	(*ChangeLogState)(nil),        // 37: handoffdb.ChangeLogState
+	(*api.ReplicaProgress)(nil),   // 38: handoffdb.ReplicaProgress
 }
 var file_logpb_log_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
@@ -2593,38 +2650,42 @@ var file_logpb_log_proto_depIdxs = []int32{
 	14, // 15: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
 	29, // 16: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
 	30, // 17: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
-	31, // 18: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	1,  // 19: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	32, // 20: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	31, // 21: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	1,  // 22: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	33, // 23: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	3,  // 24: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	6,  // 25: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	5,  // 26: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	6,  // 27: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
-	23, // 28: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	34, // 29: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	25, // 30: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	25, // 31: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	35, // 32: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	11, // 33: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
-	13, // 34: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	10, // 35: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	27, // 36: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	18, // 37: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	18, // 38: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	17, // 39: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	29, // 40: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
-	36, // 41: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
-	19, // 42: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	37, // 43: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	20, // 44: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	31, // 18: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	31, // 19: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
+	32, // 20: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	1,  // 21: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	33, // 22: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	32, // 23: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	1,  // 24: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	34, // 25: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	3,  // 26: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	6,  // 27: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	5,  // 28: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	6,  // 29: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
+	23, // 30: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	35, // 31: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	25, // 32: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	25, // 33: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	36, // 34: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	11, // 35: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
+	13, // 36: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	10, // 37: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	27, // 38: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	18, // 39: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	18, // 40: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	17, // 41: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	29, // 42: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
+	37, // 43: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
+	31, // 44: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	31, // 45: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
+	19, // 46: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	38, // 47: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	20, // 48: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_logpb_log_proto_init() }
@@ -2659,6 +2720,8 @@ func file_logpb_log_proto_init() {
 		(*Command_SyncFeeds)(nil),
 		(*Command_TrimChanges)(nil),
 		(*Command_CheckId)(nil),
+		(*Command_SnapshotCatalog)(nil),
+		(*Command_SyncSnapshots)(nil),
 	}
 	file_logpb_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_logpb_log_proto_msgTypes[21].OneofWrappers = []any{}

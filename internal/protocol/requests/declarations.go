@@ -30,6 +30,11 @@ var (
 	syncFeedsType      = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncFeeds}
 	readChangesType    = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitReadChanges, classify: classifyBySize, validate: validateReadChanges}
 
+	snapshotLookupType  = Type{Handler: HandlerSnapshotCatalog, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateGetSnapshots}
+	snapshotListingType = Type{Handler: HandlerSnapshotCatalog, Access: AccessInspect, classify: classifyBySize, validate: validateGetSnapshots}
+	updateSnapshotType  = Type{Handler: HandlerSnapshotCatalog, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateSnapshot}
+	syncSnapshotsType   = Type{Handler: HandlerSnapshots, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncSnapshots}
+
 	locateType    = Type{Handler: HandlerLeader, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
 	placementType = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent}
 	splitType     = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit}
@@ -99,6 +104,15 @@ func Describe(request *api.Request) *Type {
 		return &syncFeedsType
 	case *api.Request_ReadChanges:
 		return &readChangesType
+	case *api.Request_GetSnapshots:
+		if body.GetSnapshots.GetName() == "" {
+			return &snapshotListingType
+		}
+		return &snapshotLookupType
+	case *api.Request_UpdateSnapshot:
+		return &updateSnapshotType
+	case *api.Request_SyncSnapshots:
+		return &syncSnapshotsType
 	case *api.Request_Locate:
 		return &locateType
 	case *api.Request_TransferLeader, *api.Request_MoveReplica, *api.Request_LogCheck:

@@ -41,6 +41,8 @@ const (
 	HandlerRestore
 	HandlerResolver
 	HandlerFeeds
+	// HandlerSnapshotCatalog is the list of named snapshots.
+	HandlerSnapshotCatalog
 
 	// HandlerCount exceeds every Handler.
 	HandlerCount

@@ -85,11 +85,7 @@ func (s *Service) MayHaveFeed() bool {
 
 // HandleCall executes a request of feed.proto.
 func (s *Service) HandleCall(call service.Call) {
-	if !s.Cluster.IsActive(format.ChangeFeeds) {
-		// The client resends for a second, in which this node may learn of the activation.
-		response := s.leader.NewShedResponse("feeds need format version 4, which is activated once all nodes support it", service.MinRetryDelay)
-		response.Error.LimitReached = true
-		call.Respond(response)
+	if s.leader.RejectIfInactive(call, s.Cluster, format.ChangeFeeds, "feeds") {
 		return
 	}
 	switch body := call.GetRequest().Body.(type) {

@@ -28,7 +28,7 @@ func (v *View) NeedsResumedRoute(request *api.Request) bool {
 	if v.leader.Partition.State.LostBefore == 0 {
 		return false
 	}
-	if request.GetPin() != nil {
+	if request.GetPin() != nil || request.GetSyncSnapshots() != nil {
 		return true
 	}
 	lacksTag := func(id []byte) bool {

@@ -1,9 +1,11 @@
 package service
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
@@ -107,4 +109,16 @@ func (l *Leadership) RespondAsLeader(call Call, response *api.Response) {
 // GetMaxTimestamp returns the highest timestamp that is accepted from a client.
 func (l *Leadership) GetMaxTimestamp() int64 {
 	return max(l.Partition.State.Clock, l.Runtime.GetWallTime()+int64(MaxClockLead))
+}
+
+// RejectIfInactive answers call if the cluster has not activated feature, whose plural name is featureName.
+func (l *Leadership) RejectIfInactive(call Call, cluster ClusterView, feature format.Feature, featureName string) (isRejected bool) {
+	if cluster.IsActive(feature) {
+		return false
+	}
+	// The client resends for a second, in which this node may learn of the activation.
+	response := l.NewShedResponse(fmt.Sprintf("%s need format version %d, which is activated once all nodes support it", featureName, feature), MinRetryDelay)
+	response.Error.LimitReached = true
+	call.Respond(response)
+	return true
 }

@@ -23,4 +23,11 @@
 // at once, so UnpinQueue paces them behind the commits. Package cleanup expires the remaining pins. A
 // renewal that arrives after the expiry creates a later pin, which does not serve the snapshot. A loss
 // of data drops all pins, and no renewal recreates one, since its snapshot may have included lost commits.
+//
+// # Named snapshots
+//
+// A named pin has a fixed timestamp, and ends with its catalog entry, so that no wrong clock can expire it; see
+// package snapshotcatalog. A partition adds it only if its clock has not passed that timestamp, or if an ordinary pin with the
+// same ID retains the versions. Undo records begin when the clock passes it, so a future snapshot needs no cut. A read waits
+// until the leader's wall time has reached it, and then proceeds like any other. A restore or a loss of data drops the pin.
 package snapshot

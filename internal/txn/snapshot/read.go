@@ -20,9 +20,11 @@ func (s *Service) readSnapshot(call service.Call, read *api.Read, isRepeated boo
 	switch {
 	case !s.isPinned(read):
 		s.leader.RespondAsLeader(call, service.NewSnapshotExpiredResponse(s.leader.PartitionID, read.SnapshotId))
+	case s.isEarlyNamedRead(read):
+		s.leader.ShedCall(call, fmt.Sprintf("the clock of partition %d has not reached the snapshot's timestamp %d", s.leader.PartitionID, timestamp))
 	case read.Timestamp > s.leader.GetMaxTimestamp():
 		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
-			"timestamp is %d, expected %d to %d", read.Timestamp, pin.Timestamp, s.leader.GetMaxTimestamp()))
+			"timestamp is %d, expected %d to %d", read.Timestamp, pin.GetTimestamp(), s.leader.GetMaxTimestamp()))
 	case !s.verifyTimestamp(timestamp):
 		s.leader.ShedCall(call, fmt.Sprintf("timestamp %d is ahead of all clocks that partition %d knows", timestamp, s.leader.PartitionID))
 	case s.leader.Partition.State.Clock < timestamp:
@@ -41,6 +43,9 @@ func (s *Service) readSnapshot(call service.Call, read *api.Read, isRepeated boo
 // isPinned reports whether the versions of read are retained. A later pin is a renewal that
 // came after the expiry. A timestamp above the cut is the response of such a pin on another partition.
 func (s *Service) isPinned(read *api.Read) bool {
+	if s.hasNamedPin(read) {
+		return true
+	}
 	pin := s.leader.Partition.History.GetPin(read.SnapshotId)
 	return pin != nil && read.Timestamp >= pin.Timestamp && (pin.MaxCutTimestamp == 0 || read.Timestamp <= pin.MaxCutTimestamp) && !mayPrecedeLoss(read, pin)
 }

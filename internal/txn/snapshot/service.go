@@ -62,13 +62,15 @@ func NewService(leader *service.Leadership, dependencies Dependencies) *Service 
 	return &Service{Dependencies: dependencies, leader: leader}
 }
 
-// HandleCall executes an api.Pin, an api.Unpin, or an api.Read with a snapshot ID.
+// HandleCall executes an api.Pin, an api.Unpin, a catalog of named snapshots, or an api.Read with a snapshot ID.
 func (s *Service) HandleCall(call service.Call) {
 	switch body := call.GetRequest().Body.(type) {
 	case *api.Request_Pin:
 		s.handlePin(call, body.Pin)
 	case *api.Request_Unpin:
 		s.handleUnpin(call, body.Unpin)
+	case *api.Request_SyncSnapshots:
+		s.handleSyncSnapshots(call, body.SyncSnapshots)
 	case *api.Request_Read:
 		if !s.leader.RejectIfSplit(call) && !s.RestoreLock.RejectIfLocked(call) {
 			s.readSnapshot(call, body.Read, false)
@@ -83,5 +85,6 @@ func (s *Service) HasPendingPin() bool { return s.pendingPinCount > 0 }
 
 // MayHavePin reports whether the next proposal may be applied under a pin.
 func (s *Service) MayHavePin() bool {
-	return len(s.leader.Partition.State.Pins) > 0 || s.HasPendingPin()
+	state := s.leader.Partition.State
+	return len(state.Pins)+len(state.NamedPins.GetSnapshots()) > 0 || s.HasPendingPin()
 }

@@ -50,27 +50,32 @@ type feedConsumer struct {
 }
 
 func runFeedSeed(seed uint64, trace io.Writer) sim.Result {
-	return sim.RunScenario(seed, trace, func(c *sim.Cluster) {
-		r := &feedRun{
-			RandomRun:        &sim.RandomRun{Injector: &sim.Injector{Cluster: c}, StressesMembership: c.DrawBool(0.4)},
-			commitTimestamps: map[client.TransactionID]int64{}, deliveredTimestamps: map[client.TransactionID]int64{},
-		}
-		r.DrawWorkload()
-		r.StartNodes(r.DrawClusterConfig())
-		r.ConnectClients()
-		r.runFeeds()
-	})
+	return sim.RunScenario(seed, trace, func(c *sim.Cluster) { startFeedRun(c).runFeeds() })
 }
 
-func (r *feedRun) runFeeds() {
+func startFeedRun(c *sim.Cluster) *feedRun {
+	r := &feedRun{
+		RandomRun:        &sim.RandomRun{Injector: &sim.Injector{Cluster: c}, StressesMembership: c.DrawBool(0.4)},
+		commitTimestamps: map[client.TransactionID]int64{}, deliveredTimestamps: map[client.TransactionID]int64{},
+	}
+	r.DrawWorkload()
+	r.StartNodes(r.DrawClusterConfig())
+	r.ConnectClients()
 	for index := range 6 {
 		r.accounts = append(r.accounts, fmt.Appendf(nil, "%s/%d", []string{"a", "z"}[index%2], index))
 		r.Operator.SplitKeys = append(r.Operator.SplitKeys, r.accounts[index])
 	}
+	return r
+}
+
+func (r *feedRun) runTask(h *sim.Host, name string, task func() error) {
+	r.RequireSuccess(name, r.WaitForTask(name, h.StartTask(task)))
+}
+
+func (r *feedRun) runFeeds() {
 	h, middleKey := r.AddHost(), sim.DrawElement(r.Scheduler, r.Operator.SplitKeys...)
 	var store *client.Client
-	runTask := func(name string, task func() error) { r.RequireSuccess(name, r.WaitForTask(name, h.StartTask(task))) }
-	runTask("create a feed", func() error {
+	r.runTask(h, "create a feed", func() error {
 		store = h.ConnectClient(r.GetClientConfig())
 		_, err := store.CreateFeed(h.Ctx, client.FeedConfig{Name: "early", End: sim.DrawElement(r.Scheduler, nil, nil, middleKey)})
 		return err
@@ -82,7 +87,7 @@ func (r *feedRun) runFeeds() {
 		{name: "late", options: client.FeedOptions{HasInitialScan: true, End: middleKey}},
 		{name: "late", options: client.FeedOptions{HasInitialScan: true, Start: middleKey}},
 	}
-	runTask("list the feeds", func() error {
+	r.runTask(h, "list the feeds", func() error {
 		feeds, err := store.ListFeeds(h.Ctx)
 		consumers[0].options.End = feeds[0].End
 		return err
@@ -98,14 +103,14 @@ func (r *feedRun) runFeeds() {
 		r.RequireSuccess("follow a feed", r.WaitForTask("the readers and transfers", task))
 	}
 	for _, consumer := range consumers {
-		runTask("read the rest of a feed", func() error { return r.compareWithSnapshot(h, store, consumer) })
+		r.runTask(h, "read the rest of a feed", func() error { return r.compareWithSnapshot(h, store, consumer) })
 		r.Counters["feed_transactions"] += uint64(consumer.TransactionCount)
 	}
 	for id, timestamp := range r.commitTimestamps {
 		delivered, isDelivered := r.deliveredTimestamps[id]
 		r.Require(delivered == timestamp || !isDelivered && len(consumers[0].options.End) > 0, "transfer %s committed at %d, but the feed has it at %d", id, timestamp, delivered)
 	}
-	runTask("delete a feed", func() error { return store.DeleteFeed(h.Ctx, "late") })
+	r.runTask(h, "delete a feed", func() error { return store.DeleteFeed(h.Ctx, "late") })
 	r.CheckResults()
 }
 

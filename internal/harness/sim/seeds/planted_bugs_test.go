@@ -43,6 +43,7 @@ var plantedScenarios = []struct {
 	{"TestRangeSeeds", runRangeSeed, plantedRangeBugs},
 	{"TestWrongClockSeeds", runWrongClockSeed, plantedWallClockBugs},
 	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
+	{"TestNamedSnapshotSeeds", runNamedSnapshotSeed, plantedNamedSnapshotBugs},
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
 	{"TestLossCountSeeds", runLossCountSeed, plantedLossCountBugs},

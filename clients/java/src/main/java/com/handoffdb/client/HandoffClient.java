@@ -150,11 +150,30 @@ public final class HandoffClient implements AutoCloseable {
    * none that begins after it has returned. It expires after {@code lifetime}, at most 24 hours.
    */
   public Snapshot openSnapshot(KeyRange range, Duration lifetime) {
-    OpenSnapshotRequest request = OpenSnapshotRequest.newBuilder()
-        .setStart(range.start())
-        .setEnd(range.end())
-        .setTimeoutMs((int) ClientConfig.validateTimeout(lifetime).toMillis())
-        .build();
+    int timeoutMs = (int) ClientConfig.validateTimeout(lifetime).toMillis();
+    return openSnapshot(range, OpenSnapshotRequest.newBuilder().setTimeoutMs(timeoutMs));
+  }
+
+  /**
+   * Returns a view of {@code range} in a snapshot of {@code handoffdb snapshot create}. Closing the
+   * view does not delete that snapshot.
+   *
+   * @throws SnapshotExpiredException if no complete snapshot has that name
+   * @throws InvalidRequestException if the snapshot's time is after the call's deadline
+   */
+  public Snapshot openNamedSnapshot(String name, KeyRange range) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("snapshot name is empty");
+    }
+    try {
+      return openSnapshot(range, OpenSnapshotRequest.newBuilder().setName(name));
+    } catch (AbortedException notFound) {
+      throw new SnapshotExpiredException((CallFailure) notFound.getCause());
+    }
+  }
+
+  private Snapshot openSnapshot(KeyRange range, OpenSnapshotRequest.Builder builder) {
+    OpenSnapshotRequest request = builder.setStart(range.start()).setEnd(range.end()).build();
     var response = executeRead(new UnaryRequest<>(GatewayGrpc.getOpenSnapshotMethod(), request));
     return new Snapshot(this, response.getSnapshotToken(), response.getTimestamp());
   }

@@ -1,6 +1,6 @@
 package com.handoffdb.client;
 
-/** A snapshot or a scan has outlasted its timeout. */
+/** A snapshot or a scan has outlasted its timeout, or a named snapshot does not exist. */
 public final class SnapshotExpiredException extends HandoffException {
   private static final long serialVersionUID = 1;
 

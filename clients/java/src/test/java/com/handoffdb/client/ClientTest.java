@@ -216,6 +216,22 @@ class ClientTest {
   }
 
   @Test
+  void namedSnapshotOutlivesItsViews() {
+    ByteString key = copyFromUtf8("named/key");
+    KeyRange range = KeyRange.ofPrefix(key);
+    client.apply(Operation.put(key, ONE));
+    cluster.runAdminCommand("snapshot", "create", "day");
+    client.apply(Operation.delete(key));
+    for (int round = 0; round < 2; round++) {
+      try (Snapshot snapshot = client.openNamedSnapshot("day", range)) {
+        assertEquals(Optional.of(ONE), snapshot.get(key));
+      }
+    }
+    cluster.runAdminCommand("snapshot", "delete", "day");
+    assertThrows(SnapshotExpiredException.class, () -> client.openNamedSnapshot("day", range));
+  }
+
+  @Test
   void snapshotExpires() {
     try (Snapshot snapshot = client.openSnapshot(KeyRange.ofPrefix(ONE), Duration.ofMillis(200))) {
       assertThrows(SnapshotExpiredException.class, () -> LocalCluster.waitUntil("expiry", () -> {

@@ -1,0 +1,33 @@
+package snapshot
+
+import (
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
+)
+
+func (s *Service) handleSyncSnapshots(call service.Call, catalog *api.SnapshotCatalog) {
+	if s.leader.RejectIfInactive(call, s.Cluster, format.NamedSnapshots, "named snapshots") || s.leader.RejectIfSplit(call) {
+		return
+	}
+	s.pendingPinCount++
+	s.leader.Propose(&logpb.Command{Body: &logpb.Command_SyncSnapshots{SyncSnapshots: catalog}}, func(storage.Effects) {
+		s.pendingPinCount--
+		call.Respond(&api.Response{SnapshotCatalog: s.leader.Partition.State.NamedPins})
+		s.Cleaner.StartCleanup()
+	})
+}
+
+// hasNamedPin reports whether read belongs to a named snapshot whose versions are retained.
+func (s *Service) hasNamedPin(read *api.Read) bool {
+	pin := s.leader.Partition.History.GetNamedPin(read.SnapshotId)
+	return pin != nil && read.Timestamp == pin.Timestamp
+}
+
+// isEarlyNamedRead reports whether read would advance the clock past the wall time, which would
+// exclude the commits until the snapshot's time.
+func (s *Service) isEarlyNamedRead(read *api.Read) bool {
+	return s.hasNamedPin(read) && read.Timestamp > max(s.leader.Partition.State.Clock, s.leader.GetClampedTime())
+}

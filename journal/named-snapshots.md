@@ -1,0 +1,28 @@
+# Named snapshots
+
+## Problem
+
+A snapshot opened at midnight landed 29 ms to 3.2 s late, and disagreed with the ledger about the day of up to 196 payments. Only its opener could read it.
+
+## Design
+
+The metadata partition holds a versioned catalog, as for feeds, and a client sends it to every partition. A partition pins a snapshot if its clock has not passed the timestamp. Undo records begin when the clock does. A snapshot taken now is an ordinary one with a cut, whose versions the named pin takes over.
+
+| Option | Decision |
+|---|---|
+| Named pins in the list of ordinary pins | Rejected. Any reader learns the ID, and could unpin it. That list also has timers, renewals and cuts, and is sorted by timestamp only because each pin takes the current clock |
+| A state for deletion in the catalog | Not needed. A deletion removes the entry and sends the catalog, and its repetition sends it again |
+| A read that advances the clock up to 1 s ahead, like other snapshot reads | Rejected for named pins, since it would move the last commits of a day to the next |
+| An expiry 24 hours after the timestamp, by the partition's clock | Built, then removed; see below |
+
+## The expiry
+
+The first version expired a snapshot, so that a forgotten one could not fill the disks. Seeds 131, 183, 215 and 285 of `TestNamedSnapshotSeeds` failed: an unclamped clock had jumped by 38 to 505 hours, and destroyed a snapshot that cannot be taken again. A safe expiry needs elapsed time that is logged, as for ordinary pins, starting at the snapshot's time and agreed with the catalog. That is not built, so a snapshot lasts until it is deleted.
+
+## Checks
+
+Without the expiry, seeds 1 to 1,000 pass. They compare each snapshot with a feed read up to its timestamp. Each of the five planted bugs fails one of the first seven seeds.
+
+## Not done
+
+Followers serve no reads. The delay of payments at 30,000 partitions is not measured.
