@@ -1,12 +1,10 @@
 package feedclient
 
 import (
-	"cmp"
 	"container/heap"
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
@@ -14,11 +12,7 @@ import (
 )
 
 const (
-	// Each poll makes the idle partitions log an entry, so a reader of many polls less often.
-	minPollInterval       = 200 * time.Millisecond
-	maxPollInterval       = 500 * time.Millisecond
-	pollIntervalPerSource = 100 * time.Microsecond
-	maxPageBytes          = api.MaxChangeBytes / 2
+	maxPageBytes = api.MaxChangeBytes / 2
 	// maxPollPageBytes applies to a source that had caught up, so that one request can query many.
 	maxPollPageBytes = api.MaxChangeBytes / api.MaxChangeQueries
 )
@@ -37,19 +31,15 @@ func (r *Reader) fetchPages(ctx context.Context) error {
 		return r.handleRefusals(ctx)
 	}
 	if !r.sources[0].isTruncated {
-		if err := r.Router.Sleep(ctx, max(r.pollTime-r.Platform.GetMonotonicTime(), 0)); err != nil {
+		if err := r.Router.Sleep(ctx, max(r.schedule.nextTime-r.Platform.GetMonotonicTime(), 0)); err != nil {
 			return err
 		}
 	}
-	now := r.Platform.GetMonotonicTime()
-	isPoll := now >= r.pollTime
-	if isPoll {
-		r.hasPolled = true
-		r.pollTime = now + cmp.Or(r.PollInterval, min(max(time.Duration(len(r.sources))*pollIntervalPerSource, minPollInterval), maxPollInterval))
-	}
+	phases := r.schedule.takeDuePhases(r.Platform.GetMonotonicTime(), r.PollInterval, len(r.sources))
+	r.polledPhaseCount += phases.count
 	batch := r.Router.NewBatch()
 	defer batch.Close()
-	for _, g := range r.planGroups(isPoll) {
+	for _, g := range r.planGroups(phases) {
 		r.startGroup(batch, g)
 	}
 	for !batch.IsEmpty() {
@@ -65,7 +55,7 @@ func (r *Reader) fetchPages(ctx context.Context) error {
 }
 
 // planGroups divides the free buffer among the sources, lowest position first, and groups them by event loop.
-func (r *Reader) planGroups(isPoll bool) (groups []*group) {
+func (r *Reader) planGroups(phases phaseRange) (groups []*group) {
 	slices.SortFunc(r.sources, compareSources)
 	freeBytes, truncatedCount := r.BufferBytes, 0
 	for _, s := range r.sources {
@@ -80,7 +70,7 @@ func (r *Reader) planGroups(isPoll bool) (groups []*group) {
 		if s.isTruncated {
 			pageBytes = min(r.BufferBytes/(4*truncatedCount), maxPageBytes)
 		}
-		if s.refusal != nil || !s.isTruncated && !isPoll || s.countBufferedBytes() > pageBytes {
+		if s.refusal != nil || !s.isTruncated && !phases.containsPartition(s.partitionID) || s.countBufferedBytes() > pageBytes {
 			continue
 		}
 		pageBytes = max(min(pageBytes, freeBytes), 0)

@@ -60,11 +60,10 @@ type Reader struct {
 	// unresolvedBytes were delivered since the last resolved Event.
 	unresolvedBytes int
 	isInTransaction bool
-	// hasPolled is set if a poll has followed the last resolved Event.
-	hasPolled bool
+	// polledPhaseCount counts the phases that were polled since the last resolved Event.
+	polledPhaseCount int
 
-	// pollTime is the earliest time at which the sources that have caught up are queried again.
-	pollTime           time.Duration
+	schedule           pollSchedule
 	maxClock           int64
 	loopCountsByNodeID map[uint64]uint64
 }
@@ -89,10 +88,10 @@ func (r *Reader) ReadEvent(ctx context.Context) (Event, error) {
 		first := r.sources[0]
 		timestamp := min(first.getPosition().Timestamp-1, r.Until)
 		// Clocks that are ahead of the wall time stand still. A repeated timestamp then shows that nothing is pending.
-		isHeartbeat := r.hasPolled && timestamp == r.resolvedTimestamp && timestamp >= r.maxClock
+		isHeartbeat := r.polledPhaseCount >= phaseCount && timestamp == r.resolvedTimestamp && timestamp >= r.maxClock
 		isResolvable := !r.isInTransaction && (timestamp > r.resolvedTimestamp || isHeartbeat) && timestamp >= r.lastTimestamp
 		if isResolvable && (first.isEmpty() || timestamp == r.Until || r.unresolvedBytes >= resolvedIntervalBytes) {
-			r.resolvedTimestamp, r.unresolvedBytes, r.hasPolled = timestamp, 0, false
+			r.resolvedTimestamp, r.unresolvedBytes, r.polledPhaseCount = timestamp, 0, 0
 			return Event{Timestamp: timestamp}, nil
 		}
 		if !first.isEmpty() {

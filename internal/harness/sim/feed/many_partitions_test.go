@@ -1,0 +1,63 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+)
+
+func TestFeedStaggersPollsOfManyPartitions(t *testing.T) {
+	t.Parallel()
+	const partitionCount, commitCount = 1100, 21
+	for name, latency := range map[string]time.Duration{"one zone": time.Millisecond, "distant nodes": 30 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := sim.NewScriptConfig()
+			config.NetworkLatency = latency
+			for index := range partitionCount {
+				config.SplitKeys = append(config.SplitKeys, fmt.Sprintf("y%04d", index))
+			}
+			sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
+				createFeed(s, client.FeedConfig{})
+				queryCountsByTime := map[time.Duration]int{}
+				s.Network.AddFilter(false, func(p *sim.Packet) bool {
+					if request, isRequest := p.Message.(*api.Request); isRequest {
+						queryCountsByTime[s.Now.Truncate(10*time.Millisecond)] += len(request.GetReadChanges().GetQueries())
+					}
+					return false
+				})
+				var lags []time.Duration
+				reader := s.Control.StartTask(func() error {
+					for event, err := range s.Store.ReadFeed(s.NewContext(), "all", client.FeedOptions{}) {
+						if len(event.Changes) > 0 {
+							lags = append(lags, time.Duration(s.GetWallTimeAt(0)-event.Timestamp))
+						}
+						if err != nil || len(lags) == commitCount {
+							return err
+						}
+					}
+					return nil
+				})
+				s.SleepFor(2 * time.Second)
+				clear(queryCountsByTime)
+				for index := range commitCount {
+					s.PutValue(fmt.Appendf(nil, "y%04d", index), "1")
+					s.SleepFor(30 * time.Millisecond)
+				}
+				s.RequireSuccess("read the feed", s.WaitForTask("the reader", reader))
+				s.Require(len(lags) == commitCount, "the feed has %d commits, expected %d", len(lags), commitCount)
+				for index, lag := range lags {
+					s.Require(lag < time.Second, "commit %d was delivered after %v", index, lag)
+				}
+				// With slow responses, several phases are due at once.
+				for sendTime, queryCount := range queryCountsByTime {
+					s.Require(latency > time.Millisecond || queryCount < partitionCount/2, "%d partitions were queried at %v", queryCount, sendTime)
+				}
+			})
+		})
+	}
+}
