@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/client"
@@ -23,12 +24,20 @@ func (h *Harness) followFeed(ctx context.Context, figures *FeedFigures) (finish 
 	}
 	h.logProgress("creating a feed and scanning all rows")
 	lag := workload.NewHistogram()
+	var resolvedTimestamp atomic.Int64
 	follower, err := feedcheck.StartFollower(ctx, database, func(event client.FeedEvent) {
 		if event.Kind == client.FeedTransaction {
 			lag.RecordDuration(max(time.Since(time.Unix(0, event.Timestamp)), 0))
+		} else if event.Kind == client.FeedResolved {
+			resolvedTimestamp.Store(event.Timestamp)
 		}
 	})
 	return func() error {
+		// FinishCheck stops the reader and opens a snapshot, which must not count as the lag of the last payments.
+		const catchUpTimeout, checkInterval = 10 * time.Second, 10 * time.Millisecond
+		for endTime := time.Now(); resolvedTimestamp.Load() < endTime.UnixNano() && time.Since(endTime) < catchUpTimeout && ctx.Err() == nil; {
+			time.Sleep(checkInterval)
+		}
 		h.logProgress("comparing the feed with all rows")
 		err := follower.FinishCheck(ctx)
 		figures.FeedLag = new(lag.GetSummary())
