@@ -36,11 +36,29 @@ Four of the first 200 seeds of `TestFeedSeeds` failed.
 
 That misses the target of 15%, and has not been profiled. The candidates are the followers' reads for `Add`s that are now logged as deltas, the earlier flushes of the write buffer, one engine iterator per partition and page, and smaller batches while the reader takes CPU time from the load.
 
+## 8,000 idle partitions
+
+`bench payments --accounts 16000 --partitions 8000 --rate 100 --duration 10s --feed`, with three nodes, the load and the reader on three CPUs of a busy machine. An earlier run had not finished after 70 s. With cheaper replication it took 33 s, and reported a lag p99 of 1,006 to 1,158 ms.
+
+- **The profile is flat.** Ticks of the active leaders take 20%, Raft's output 26%, its input 14%, and the feed's own requests 5%.
+- **A wrong guess:** that reads time out before the entries are applied. An `advanceTimeout` of 1 s gave 1,310 ms, in a run with 19% steal time.
+- **The benchmark set that p99.** It stopped the reader with the payments, so the last half second of them waited for a snapshot of all partitions and a new reader. It now waits for their delivery. A trace of the polls showed this, after the next change had seemed to raise the p99 to 1,300 ms.
+- **A poll was one burst**, which occupied all loops for about 250 ms and made them shed payments. Above 1,024 partitions a reader now polls a seventh of them at a time.
+
+Alternating runs with the corrected benchmark, and steal time below 5%:
+
+| | Lag p50, ms | Lag p99, ms | Payment p50, ms | Payment p99, ms | Overload responses | Server CPU, s |
+|---|---|---|---|---|---|---|
+| One burst | 458, 457, 479 | 864, 810, 781 | 3.0, 3.1, 7.4 | 206, 228, 253 | 69, 89, 94 | 14.9, 14.3, 16.4 |
+| Seven phases | 508, 513, 510 | 603, 610, 588 | 4.3, 7.6, 7.2 | 136, 67, 136 | 9, 1, 7 | 15.6, 17.0, 16.3 |
+| No feed | | | 2.1 | 30 | 0 | 4.5 |
+
 ## Open
 
 - Seed 1090 of `TestFeedSeeds` fails: a reader or transfer does not finish within a minute after the faults. The cause is unknown.
 - The seeds up to that one do not find the planted bug "an overwritten intent without a change", presumably because the later write hides the missing change from a comparison of rows.
-- `bench payments --accounts 16000 --partitions 8000 --rate 100 --duration 10s --feed` had not finished after 70 s on three busy CPUs. It had no control.
+- A reader of 8,000 idle partitions costs more than a core, since each logs two entries per second. Only a floor per node would remove that.
+- A reader's first poll does not know the nodes' loop counts, and sent 3,453 requests for 8,000 partitions. Later ones send about 80.
 
 ## A second reading
 

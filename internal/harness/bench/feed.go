@@ -26,9 +26,10 @@ func (h *Harness) followFeed(ctx context.Context, figures *FeedFigures) (finish 
 	lag := workload.NewHistogram()
 	var resolvedTimestamp atomic.Int64
 	follower, err := feedcheck.StartFollower(ctx, database, func(event client.FeedEvent) {
-		if event.Kind == client.FeedTransaction {
+		switch event.Kind {
+		case client.FeedTransaction:
 			lag.RecordDuration(max(time.Since(time.Unix(0, event.Timestamp)), 0))
-		} else if event.Kind == client.FeedResolved {
+		case client.FeedResolved:
 			resolvedTimestamp.Store(event.Timestamp)
 		}
 	})
