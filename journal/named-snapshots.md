@@ -23,6 +23,16 @@ The first version expired a snapshot, so that a forgotten one could not fill the
 
 Without the expiry, seeds 1 to 1,000 pass. They compare each snapshot with a feed read up to its timestamp. Each of the five planted bugs fails one of the first seven seeds.
 
+## Measurements
+
+One run each, with three nodes and the client on three CPUs of a shared machine:
+
+| Run | Result |
+|---|---|
+| 16 partitions, 1,000 payments/s, five switches a second | The waiting scan of 33,482 rows ended 0.2 s after the snapshot's time. Its balances summed exactly, and a scan after the run was identical |
+| 3,000 partitions, 300 payments/s | Creation with `--at` took 0.3 s, the first scan 3.7 s, and the deletion 0.2 s. The slowest payment took 54 ms, and 38 ms before the creation |
+| 30,000 partitions | The cluster was not ready within 100 s on those CPUs |
+
 ## Not done
 
 Followers serve no reads. The delay of payments at 30,000 partitions is not measured.
