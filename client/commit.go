@@ -183,7 +183,8 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 // forceOutcome asks the home partition for the outcome, after the client gave up on the
 // commit for reason.
 func (t *Txn) forceOutcome(ctx context.Context, reason error) error {
-	outcome, err := t.client.queryOutcome(ctx, t.id, true, 0)
+	// The transaction holds locks meanwhile, so it must not wait behind the queries of GetStatus.
+	outcome, err := t.client.queryOutcome(ctx, t.id, true, api.Permit_PERMIT_EXEMPT, 0)
 	switch cause := errors.Unwrap(reason); {
 	case err != nil && errors.Is(cause, err):
 		// ctx had already ended, and cause names the partition that did not answer.
@@ -280,8 +281,8 @@ func (t *Txn) releaseContexts(participants []*participant, outcome *api.Outcome,
 
 // forceOutcomeAndRelease asks for the final outcome, and releases the participants' locks
 // unless it is a commit.
-func (t *Txn) forceOutcomeAndRelease(ctx context.Context, participants []*participant, deadline time.Duration) (*api.Outcome, error) {
-	outcome, err := t.client.queryOutcome(ctx, t.id, true, deadline)
+func (t *Txn) forceOutcomeAndRelease(ctx context.Context, participants []*participant, permit api.Permit, deadline time.Duration) (*api.Outcome, error) {
+	outcome, err := t.client.queryOutcome(ctx, t.id, true, permit, deadline)
 	switch outcome.GetState() {
 	case api.TransactionState_TRANSACTION_STATE_ABORTED:
 		t.releaseContexts(participants, outcome, false)
@@ -301,7 +302,7 @@ func (t *Txn) endWithUnknownOutcome(cause error) error {
 	if !t.isDetached() && !errors.Is(cause, ErrOutcomeExpired) {
 		c.platform.Go(func() {
 			// After a failure, the contexts expire.
-			_, _ = t.forceOutcomeAndRelease(c.cluster.Background, participants, c.platform.GetMonotonicTime()+api.IdleTimeout)
+			_, _ = t.forceOutcomeAndRelease(c.cluster.Background, participants, api.Permit_PERMIT_UNSPECIFIED, c.platform.GetMonotonicTime()+api.IdleTimeout)
 		})
 	}
 	return t.end(&OutcomeUnknownError{t.id, cause})

@@ -249,7 +249,7 @@ func (t *Txn) checkUndecided(ctx context.Context, added []*participant) error {
 	if !t.isDetached() || !slices.ContainsFunc(added, func(p *participant) bool { return p.epoch == 0 }) {
 		return nil
 	}
-	outcome, err := t.client.queryOutcome(ctx, t.id, false, 0)
+	outcome, err := t.client.queryOutcome(ctx, t.id, false, api.Permit_PERMIT_UNSPECIFIED, 0)
 	if err != nil {
 		return t.convertRouterError(err)
 	}
@@ -301,7 +301,7 @@ func (c *Client) RollbackDetached(ctx context.Context, token Token) (Status, err
 	case err != nil:
 		return "", err
 	}
-	outcome, err := t.forceOutcomeAndRelease(ctx, t.participants, 0)
+	outcome, err := t.forceOutcomeAndRelease(ctx, t.participants, api.Permit_PERMIT_EXEMPT, 0)
 	if err != nil {
 		return "", err
 	}

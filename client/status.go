@@ -63,7 +63,7 @@ func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool)
 	if id.HomePartitionID() == 0 {
 		return "", newInvalidError("transaction ID %s names no home partition", id)
 	}
-	outcome, err := c.queryOutcome(ctx, id, settle, 0)
+	outcome, err := c.queryOutcome(ctx, id, settle, api.Permit_PERMIT_UNSPECIFIED, 0)
 	if errors.Is(err, router.ErrAbsentPartition) && c.mayHaveHadHome(ctx, id) {
 		return StatusExpired, nil
 	} else if err != nil {
@@ -87,10 +87,11 @@ func (c *Client) getTransactionTag() api.TransactionTag {
 }
 
 // queryOutcome sends Status to the transaction's home partition. deadline is a
-// monotonic time, or 0 for none.
-func (c *Client) queryOutcome(ctx context.Context, id TransactionID, settle bool, deadline time.Duration) (*api.Outcome, error) {
+// monotonic time, or 0 for none. With PERMIT_EXEMPT, it bypasses the node's queue of status queries.
+func (c *Client) queryOutcome(ctx context.Context, id TransactionID, settle bool, permit api.Permit, deadline time.Duration) (*api.Outcome, error) {
 	response, err := c.router.CallUnlessAbsent(ctx, &api.Request{
 		PartitionId: id.HomePartitionID(),
+		Permit:      permit,
 		Body:        &api.Request_Status{Status: &api.Status{TransactionId: id[:], Settle: settle}},
 	}, deadline)
 	if err != nil {

@@ -154,7 +154,7 @@ func (s *ReplicaStore) HandleRequest(request *api.Request, client env.Sender) {
 			w.dequeueCall(received, class)
 		}
 	}
-	if request.GetStatus().GetSettle() {
+	if request.GetStatus().GetSettle() && request.Permit != api.Permit_PERMIT_EXEMPT {
 		w.permits.QueueStatus(received, run)
 	} else {
 		w.loop.Schedule(class, run)

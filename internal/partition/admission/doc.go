@@ -37,6 +37,7 @@
 // Batch work assumes no permit, and a status query that forces an outcome waits in the loop. Both get
 // the lowest quarter of the window, or else one turn per 16 and 4 normal permits. While the loop has
 // served a normal call within a second, they are also paced, to 500 KB and 4,000 queries per second.
+// The query of a failed commit or a rollback, whose transaction holds locks, has PERMIT_EXEMPT and does not wait.
 //
 // # Backlog and overload
 //
