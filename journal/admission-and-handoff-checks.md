@@ -24,6 +24,7 @@ The background query after an unknown outcome still waits, since an overload can
 
 The search began with two runs with five voters and 20,000 queries in flight on the payments' client, in which no payment ended for 6.3 s (pauses and a kill of two nodes)
 and for 2.1 s (a pause). Three similar runs had gaps below 0.7 s. This cause fits them, but they were not traced, and 6.3 s exceeds one pass through the queue.
+With the fix, three runs of that kind had gaps of at most 0.64 s, which is too few to exclude another cause.
 
 ## No find
 
