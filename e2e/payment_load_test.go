@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/harness/bench"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/harness/verify"
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
 )
 
@@ -98,13 +99,13 @@ func (c *loadedCluster) listPartitions() []*api.Route {
 }
 
 // waitForReplicas waits until every partition, that of the metadata included, has
-// three voters that have a current replica and are not among excludedIDs.
+// all its voters, which have a current replica and are not among excludedIDs.
 func (c *loadedCluster) waitForReplicas(excludedIDs ...uint64) {
 	c.t.Helper()
 	c.waitUntil("all partitions are fully replicated", func() bool {
 		for _, route := range append(c.listPartitions(), c.locatePartition(api.MetadataPartitionID)) {
 			partition := route.Partition
-			if route.LeaderId == 0 || len(partition.Voters) != api.ReplicaCount || len(partition.Learners) > 0 || slices.ContainsFunc(excludedIDs, partition.HasReplica) {
+			if route.LeaderId == 0 || !verify.HasDefaultVoters(partition) || slices.ContainsFunc(excludedIDs, partition.HasReplica) {
 				return false
 			}
 			for _, nodeID := range partition.Voters {

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
@@ -145,9 +147,17 @@ func TestDeadNodeIsReplacedWithinItsZone(t *testing.T) {
 	c := startLoadedCluster(t, localcluster.Options{Zones: []string{"east", "west", "north"}, ServerArguments: []string{"--replace-after=2s"}})
 	otherZoneID := c.addNode("--zone=west")
 	c.requireCommandFailure(`add a node in zone "east"`, "node", "decommission", "1")
-	c.addNode("--zone=east")
+	sameZoneID := c.addNode("--zone=east")
 	c.requireSuccess(c.Kill(1))
-	c.waitForReplicas(1, otherZoneID)
+	c.waitForReplicas(1)
+	for _, route := range c.listPartitions() {
+		require.NotContains(t, route.Partition.Voters, otherZoneID)
+	}
+	// The metadata partition may have grown to both nodes of the zone west, and may keep either.
+	c.waitUntil("the metadata partition has one voter in each zone", func() bool {
+		partition := c.locatePartition(api.MetadataPartitionID).Partition
+		return len(partition.ListReplicas()) == api.ReplicaCount && partition.HasVoter(3) && partition.HasVoter(sameZoneID)
+	})
 	c.runCommand("node", "decommission", "1")
 }
 
@@ -236,6 +246,8 @@ func TestPaymentsSwitchesAndFailoversNeedNoMetadataGroup(t *testing.T) {
 	}
 	c.requireSuccess(c.Kill(1))
 	c.requireSuccess(c.Kill(2))
+	// The metadata partition has grown to five voters.
+	c.requireSuccess(c.Kill(3))
 	c.requireCommandFailure("metadata group", "partition", "split", "p3/5", "--timeout", "500ms")
 
 	txn := c.startTxnProcess()
@@ -249,13 +261,15 @@ func TestPaymentsSwitchesAndFailoversNeedNoMetadataGroup(t *testing.T) {
 	txn.requireStatements("commit")
 	c.requireSuccess(c.Kill(5))
 	c.waitForPayments()
-	// Even a node with a wiped disk returns.
+	// Even a node with a wiped disk returns, through a founder whose own metadata replica cannot recover.
+	c.requireSuccess(c.Restart(3))
 	c.requireSuccess(os.RemoveAll(c.Nodes[4].DataDirectory))
 	c.requireSuccess(c.Restart(5))
 	c.waitUntil("node 5 leads again", func() bool {
 		_, err := c.admin.TransferLeader(c.ctx, 1, 5)
 		return err == nil
 	})
+	c.requireCommandFailure("metadata group", "partition", "split", "p3/5", "--timeout", "500ms")
 
 	c.requireSuccess(c.Restart(1))
 	c.requireSuccess(c.Restart(2))

@@ -167,7 +167,8 @@ func (p *planner) listZones(isIncluded func(*Node) bool) (zones []string) {
 
 func (p *planner) getVoterCount(part *partition) int {
 	if part.isMetadata() && format.IsActive(format.ClusterPolicy, p.state.FormatVersion) {
-		return p.topology.GetMetadataVoterCount(p.listZones((*Node).isActive))
+		// Without a dead node's replacement, four voters would remain, of which two may share a zone.
+		return p.topology.GetMetadataVoterCount(p.listZones(func(n *Node) bool { return n.isActive() && !n.IsDead }))
 	}
 	return p.state.Policy.GetVoterCount()
 }

@@ -56,6 +56,12 @@ func checkHealth(ctx context.Context, cluster *localcluster.Cluster, operator *a
 	return errors.Join(errs...)
 }
 
+// HasDefaultVoters reports whether partition has no learner, and three voters. The metadata partition may also have five.
+func HasDefaultVoters(partition *api.Descriptor) bool {
+	voterCount := len(partition.Voters)
+	return len(partition.Learners) == 0 && (voterCount == api.ReplicaCount || voterCount == api.MaxVoterCount && partition.Id == api.MetadataPartitionID)
+}
+
 func checkPartition(partitionID uint64, byNode map[uint64]*api.ReplicaStatus, targetIndexes map[uint64]uint64) error {
 	var leader *api.ReplicaStatus
 	for _, replica := range byNode {
@@ -70,7 +76,7 @@ func checkPartition(partitionID uint64, byNode map[uint64]*api.ReplicaStatus, ta
 		targetIndexes[partitionID] = leader.AppliedIndex
 	}
 	descriptor := leader.Route.Partition
-	if len(descriptor.Voters) != api.ReplicaCount || len(descriptor.Learners) > 0 {
+	if !HasDefaultVoters(descriptor) {
 		return fmt.Errorf("has voters %v and learners %v: %v", descriptor.Voters, descriptor.Learners, byNode)
 	}
 	for _, nodeID := range descriptor.Voters {
