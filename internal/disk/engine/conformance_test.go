@@ -139,8 +139,10 @@ func checkDescendingIterator(t rapid.TB, iterator Iterator, span Span, content m
 			t.Fatalf("descending iterator of span %q does not continue with row %q", span, key)
 		}
 	}
-	if iterator.Previous() || iterator.Previous() {
-		t.Fatalf("descending iterator of span %q returned the further key %q", span, iterator.Key())
+	for range 2 {
+		if iterator.Previous() {
+			t.Fatalf("descending iterator of span %q returned the further key %q", span, iterator.Key())
+		}
 	}
 }
 
