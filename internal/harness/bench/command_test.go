@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/bench"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
@@ -150,7 +152,7 @@ func TestBenchmarksOnRunningCluster(t *testing.T) {
 	var reportPaths []string
 	for _, phases := range []string{"load", "run,verify"} {
 		for index := range 2 {
-			output = mustRunCommand(t, fmt.Sprintf("%s --phases %s --shard-count 2 --shard-index %d --rate 200 --duration 300ms", payments, phases, index))
+			output = mustRunCommand(t, fmt.Sprintf("%s --phases %s --shard-count 2 --shard-index %d --rate 200 --duration 300ms --series-interval 100ms", payments, phases, index))
 			reportPaths = append(reportPaths, filepath.Join(t.TempDir(), "report.json"))
 			if err := os.WriteFile(reportPaths[len(reportPaths)-1], output, 0o600); err != nil {
 				t.Fatal(err)
@@ -168,6 +170,15 @@ func TestBenchmarksOnRunningCluster(t *testing.T) {
 	expected := workload.Audit{AccountCount: 400, LedgerRowCount: int(merged.Committed)}
 	if !merged.Verified || merged.Committed == 0 || merged.Latency.Count != merged.Committed || !audit.Verified || audit.Audit != expected {
 		t.Errorf("merged report is %+v and audit is %+v, expected both verified with %+v", merged.Summary, audit.Summary, expected)
+	}
+	var seriesCount int64
+	for _, point := range merged.Series {
+		if seriesCount += point.Committed; point.Latency.Count != point.Committed || point.Histogram != nil {
+			t.Errorf("merged point is %+v, expected the latencies of all its commits and no histogram", point)
+		}
+	}
+	if seriesCount == 0 || seriesCount > merged.Committed {
+		t.Errorf("merged series has %d commits, expected 1 to %d", seriesCount, merged.Committed)
 	}
 	if value, _, err := database.Get(t.Context(), []byte("user")); err != nil || string(value) != "kept" {
 		t.Errorf("user key has value %q and error %v, expected \"kept\"", value, err)
@@ -193,6 +204,7 @@ func TestBenchmarksRejectInvalidFlags(t *testing.T) {
 		"payments --phases run":                             "require a data set name",
 		"payments --shard-index 1":                          "shard index 1",
 		"payments --data-set wallet":                        "--data-set requires",
+		"feed --feed ledger":                                "--endpoints are required",
 		"storm --mode other":                                `mode is "other"`,
 		"failover --faults kill,other":                      `fault is "kill,other"`,
 		"double-switch --gaps=-1s":                          "gaps are [-1s]",
@@ -201,6 +213,46 @@ func TestBenchmarksRejectInvalidFlags(t *testing.T) {
 	} {
 		if output, err := runCommand(t, "bench "+arguments); err == nil || len(output) > 0 || !strings.Contains(err.Error(), expected) {
 			t.Errorf("bench %s printed %q and returned %v, expected an error with %q", arguments, output, err, expected)
+		}
+	}
+}
+
+func TestFeedShardsRebuildTheirRanges(t *testing.T) {
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), PartitionCount: 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cluster.Stop() })
+	target := " --cluster " + cluster.Directory
+	database, err := client.Connect(t.Context(), cluster.GetClientConfig())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer database.Close()
+	if _, err := database.CreateFeed(t.Context(), client.FeedConfig{Name: "all"}); err != nil {
+		t.Fatal(err)
+	}
+	mustRunCommand(t, "bench payments --accounts 400 --data-set wallet --phases load"+target)
+
+	var readers errgroup.Group
+	outputs := make([][]byte, 2)
+	for index := range outputs {
+		readers.Go(func() (err error) {
+			outputs[index], err = runCommand(t, fmt.Sprintf("bench feed --feed all --duration 2s --series-interval 1s --shard-count 2 --shard-index %d%s", index, target))
+			return err
+		})
+	}
+	mustRunCommand(t, "bench payments --data-set wallet --phases run --rate 200 --duration 4s"+target)
+	if err := readers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	for index, output := range outputs {
+		var report bench.FeedReport
+		if err := json.Unmarshal(output, &report); err != nil {
+			t.Fatal(err)
+		}
+		if !report.Verified || report.FeedLag.Count == 0 || len(report.Series) != 2 {
+			t.Errorf("report of shard %d is %s, expected it verified, with commits and 2 intervals", index, output)
 		}
 	}
 }

@@ -65,11 +65,12 @@ func RunLargeTxn(ctx context.Context, h *Harness, options LargeTxnOptions) (*Lar
 	if err != nil {
 		return nil, err
 	}
-	r := &largeTxnRun{Harness: h, options: options, target: h.partitions[0], client: largeClient}
-	if r.background, err = h.startBackground(ctx, h.partitions[:1], options.BackgroundOptions, rebuildDisabled); err != nil {
+	// The busiest payees and the first periodic switches of a concurrent payments run are in the first partitions.
+	r := &largeTxnRun{Harness: h, options: options, target: h.partitions[len(h.partitions)-1], client: largeClient}
+	if r.background, err = h.startBackground(ctx, []partition{r.target}, options.BackgroundOptions, rebuildDisabled); err != nil {
 		return nil, err
 	}
-	if r.memory, err = h.startMemoryMonitor(ctx); err != nil {
+	if r.memory, err = h.startMemoryMonitor(ctx, r.target.replicas); err != nil {
 		return nil, err
 	}
 	committed := r.beginTransactions("commit")

@@ -16,7 +16,7 @@ type Histograms struct {
 }
 
 // MergePaymentsReports combines the reports of shards that ran at the same time.
-// The result has the settings of the first report and no time series. It is
+// The result has the settings of the first report. It is
 // verified only if every report is.
 func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 	histograms := &Histograms{workload.NewHistogram(), workload.NewHistogram(), workload.NewHistogram(), workload.NewHistogram()}
@@ -35,11 +35,16 @@ func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 		histograms.SwitchPause.MergeSamples(source.SwitchPause)
 		histograms.SuccessorLatency.MergeSamples(source.SuccessorLatency)
 		merged.addSummary(report.Summary)
+		merged.Series = addSeries(merged.Series, report.Series)
 		merged.addAbortFigures(report.AbortFigures)
 		merged.addSetupFigures(report.SetupFigures)
 		// Every shard measures the whole cluster.
 		merged.ServerCPUSeconds = max(merged.ServerCPUSeconds, report.ServerCPUSeconds)
 		merged.MemoryMegabytes = max(merged.MemoryMegabytes, report.MemoryMegabytes)
+	}
+	for index := range merged.Series {
+		point := &merged.Series[index]
+		point.Latency, point.Histogram = point.Histogram.GetSummary(), nil
 	}
 	merged.Latency = histograms.Latency.GetSummary()
 	merged.CommitMaxMilliseconds = merged.Latency.Max
@@ -49,23 +54,51 @@ func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 	return merged, nil
 }
 
+// addSeries adds the points of one shard to those with the same index, except for their percentiles.
+func addSeries(merged, series []Interval) []Interval {
+	for index, point := range series {
+		// The report of a sole shard has no histograms in its series.
+		if point.Histogram == nil {
+			break
+		}
+		if index == len(merged) {
+			merged = append(merged, Interval{ElapsedSeconds: point.ElapsedSeconds, Histogram: workload.NewHistogram()})
+		}
+		sum := &merged[index]
+		sum.addPaymentFigures(point.PaymentFigures)
+		sum.Histogram.MergeSamples(point.Histogram)
+		sum.SwitchCount += point.SwitchCount
+		sum.ServerCores = max(sum.ServerCores, point.ServerCores)
+		sum.MemoryMegabytes = max(sum.MemoryMegabytes, point.MemoryMegabytes)
+		sum.ReplicaMegabytes = max(sum.ReplicaMegabytes, point.ReplicaMegabytes)
+		sum.DirectoryMegabytes = max(sum.DirectoryMegabytes, point.DirectoryMegabytes)
+		sum.StatusError = cmp.Or(sum.StatusError, point.StatusError)
+	}
+	return merged
+}
+
 // addSummary adds everything but percentiles.
 func (s *Summary) addSummary(other Summary) {
 	s.Verified = s.Verified && other.Verified
 	s.VerificationError = cmp.Or(s.VerificationError, other.VerificationError)
-	s.FirstError = cmp.Or(s.FirstError, other.FirstError)
 	s.AccountCount += other.AccountCount
 	s.LedgerRowCount += other.LedgerRowCount
-	s.Committed += other.Committed
-	s.Failed += other.Failed
-	s.Unknown += other.Unknown
-	s.Shed += other.Shed
-	s.Refused += other.Refused
-	s.LateArrivals += other.LateArrivals
-	s.ArrivalDelayMaxMilliseconds = max(s.ArrivalDelayMaxMilliseconds, other.ArrivalDelayMaxMilliseconds)
-	s.SubmittedPerSecond = roundFigure(s.SubmittedPerSecond + other.SubmittedPerSecond)
 	s.StealFigures = newStealFigures(max(s.StealPercent, other.StealPercent))
-	s.PaymentsPerSecond = roundFigure(s.PaymentsPerSecond + other.PaymentsPerSecond)
-	s.GoodputPerSecond = roundFigure(s.GoodputPerSecond + other.GoodputPerSecond)
+	s.addPaymentFigures(other.PaymentFigures)
 	s.addClientFigures(other.ClientFigures)
+}
+
+// addPaymentFigures adds everything but percentiles.
+func (f *PaymentFigures) addPaymentFigures(other PaymentFigures) {
+	f.FirstError = cmp.Or(f.FirstError, other.FirstError)
+	f.Committed += other.Committed
+	f.Failed += other.Failed
+	f.Unknown += other.Unknown
+	f.Shed += other.Shed
+	f.Refused += other.Refused
+	f.LateArrivals += other.LateArrivals
+	f.ArrivalDelayMaxMilliseconds = max(f.ArrivalDelayMaxMilliseconds, other.ArrivalDelayMaxMilliseconds)
+	f.SubmittedPerSecond = roundFigure(f.SubmittedPerSecond + other.SubmittedPerSecond)
+	f.PaymentsPerSecond = roundFigure(f.PaymentsPerSecond + other.PaymentsPerSecond)
+	f.GoodputPerSecond = roundFigure(f.GoodputPerSecond + other.GoodputPerSecond)
 }

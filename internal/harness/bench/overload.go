@@ -203,7 +203,7 @@ func (r *overloadRun) prepareRun(ctx context.Context) (err error) {
 		r.referenceRate = load.finishInterval().PaymentsPerSecond
 	}
 	load.stopPayments()
-	r.memory, err = r.startMemoryMonitor(ctx)
+	r.memory, err = r.startMemoryMonitor(ctx, r.nodeIDs)
 	return err
 }
 

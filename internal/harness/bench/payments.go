@@ -8,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/harness/feedcheck"
 	"github.com/handoffdb/handoffdb/internal/harness/workload"
-	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 // The phases of RunPayments.
@@ -85,30 +84,12 @@ type PaymentsOptions struct {
 func (o PaymentsOptions) Validate() error {
 	allPhases := []string{PhaseLoad, PhaseRun, PhaseVerify}
 	switch {
-	case o.Shard.Index >= o.Shard.Count:
-		return fmt.Errorf("shard index %d is not below shard count %d", o.Shard.Index, o.Shard.Count)
 	case o.DataSet == "" && (o.Shard.Count > 1 || !slices.Contains(o.Phases, PhaseLoad)):
 		return errors.New("several shards, or a run without the load phase, require a data set name")
 	case o.DataSet != "" && o.LoadFraction > 0:
 		return errors.New("a load fraction requires private accounts, not a data set name")
 	}
-	return cmp.Or(o.PaymentKind.Validate(), checkChoices("phase", o.Phases, allPhases))
-}
-
-// Interval is one point of a time series.
-type Interval struct {
-	ElapsedSeconds float64 `json:"elapsed_seconds"`
-	PaymentFigures
-	// SwitchCount is cumulative.
-	SwitchCount int64   `json:"switch_count"`
-	ServerCores float64 `json:"server_cores"`
-	// MemoryMegabytes is the largest resident set of a node.
-	MemoryMegabytes float64 `json:"memory_mb"`
-	// ReplicaMegabytes and DirectoryMegabytes are sums over all nodes.
-	ReplicaMegabytes   float64 `json:"replica_mb"`
-	DirectoryMegabytes float64 `json:"directory_mb,omitempty"`
-	// StatusError explains absent server figures.
-	StatusError string `json:"status_error,omitempty"`
+	return cmp.Or(o.Shard.Validate(), o.PaymentKind.Validate(), checkChoices("phase", o.Phases, allPhases))
 }
 
 // PaymentsReport is the result of RunPayments.
@@ -221,7 +202,7 @@ func (h *Harness) runSharedStream(ctx context.Context, data *dataSet, options Pa
 func (h *Harness) measurePayments(ctx context.Context, data *dataSet, payments store, specification workload.Specification, options PaymentsOptions, report *PaymentsReport) (err error) {
 	if options.HasFeed {
 		var finishFeed func() error
-		if finishFeed, err = h.followFeed(ctx, &report.FeedFigures); err != nil {
+		if finishFeed, err = h.followFeed(ctx, feedcheck.Source{}, &report.FeedFigures, func(time.Duration) {}); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, finishFeed()) }()
@@ -286,33 +267,4 @@ func selectShard(partitions []partition, shard workload.Shard) (selected []parti
 		}
 	}
 	return selected
-}
-
-// recordSeries returns one point per SeriesInterval until ctx is done.
-func (h *Harness) recordSeries(ctx context.Context, load *paymentLoad, previous clusterStatus, options PaymentsOptions) (series []Interval) {
-	startTime := load.total.startTime
-	previousTime := startTime
-	for options.SeriesInterval > 0 && wait.SleepUntil(ctx, startTime.Add(time.Duration(len(series)+1)*options.SeriesInterval)) == nil {
-		point := Interval{
-			ElapsedSeconds:     roundFigure(time.Since(startTime).Seconds()),
-			PaymentFigures:     load.finishInterval(),
-			SwitchCount:        h.switches.pauses.GetSummary().Count,
-			DirectoryMegabytes: convertToMegabytes(h.measureDirectoryBytes()),
-		}
-		statusCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.SeriesInterval)
-		if status, err := h.queryClusterStatus(statusCtx, &api.GetNodeStatus{WithSizes: true}); err != nil {
-			point.StatusError = err.Error()
-		} else {
-			point.ServerCores = roundFigure((status.getCPUSeconds() - previous.getCPUSeconds()) / time.Since(previousTime).Seconds())
-			point.MemoryMegabytes = convertToMegabytes(status.getMaxResidentBytes())
-			point.ReplicaMegabytes = convertToMegabytes(status.getReplicaBytes())
-			previous, previousTime = status, time.Now()
-		}
-		cancel()
-		series = append(series, point)
-		if options.ReportInterval != nil {
-			options.ReportInterval(point)
-		}
-	}
-	return series
 }

@@ -144,12 +144,17 @@ func (h *Harness) startStandardPayments(ctx context.Context, data *dataSet, stor
 
 // finishInterval returns the figures since the previous call or the start.
 func (l *paymentLoad) finishInterval() PaymentFigures {
+	return l.replaceIntervalRecorder().getFigures()
+}
+
+// replaceIntervalRecorder begins an interval, and returns the samples of the previous one.
+func (l *paymentLoad) replaceIntervalRecorder() *recorder {
 	next := newRecorder()
 	l.mutex.Lock()
 	finished := l.interval
 	l.interval = next
 	l.mutex.Unlock()
-	return finished.getFigures()
+	return finished
 }
 
 func (l *paymentLoad) stopPayments() PaymentFigures {

@@ -20,20 +20,20 @@ import (
 // memorySampleInterval is short against the time a node needs to grow by 10 MB.
 const memorySampleInterval = 50 * time.Millisecond
 
-// clusterStatus holds the status of every node, parallel to Harness.nodeIDs.
+// clusterStatus holds the status of several nodes, in the order of their query.
 type clusterStatus []*api.NodeStatus
 
 // fetchClusterStatus omits the sizes of replicas, which make the nodes read their disks.
 func (h *Harness) fetchClusterStatus(ctx context.Context) (clusterStatus, error) {
-	return h.queryClusterStatus(ctx, &api.GetNodeStatus{})
+	return h.queryClusterStatus(ctx, h.nodeIDs, &api.GetNodeStatus{})
 }
 
-func (h *Harness) queryClusterStatus(ctx context.Context, query *api.GetNodeStatus) (clusterStatus, error) {
+func (h *Harness) queryClusterStatus(ctx context.Context, nodeIDs []uint64, query *api.GetNodeStatus) (clusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	status := make(clusterStatus, len(h.nodeIDs))
+	status := make(clusterStatus, len(nodeIDs))
 	var group errgroup.Group
-	for index, nodeID := range h.nodeIDs {
+	for index, nodeID := range nodeIDs {
 		group.Go(func() (err error) {
 			if status[index], err = h.admin.QueryNodeStatus(ctx, nodeID, query); err != nil {
 				return fmt.Errorf("get status of node %d: %w", nodeID, err)
@@ -152,8 +152,8 @@ type memoryMonitor struct {
 	err   error
 }
 
-func (h *Harness) startMemoryMonitor(ctx context.Context) (*memoryMonitor, error) {
-	baseline, err := h.fetchClusterStatus(ctx)
+func (h *Harness) startMemoryMonitor(ctx context.Context, nodeIDs []uint64) (*memoryMonitor, error) {
+	baseline, err := h.queryClusterStatus(ctx, nodeIDs, &api.GetNodeStatus{})
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +161,7 @@ func (h *Harness) startMemoryMonitor(ctx context.Context) (*memoryMonitor, error
 	monitor := &memoryMonitor{baseline: baseline, clientBaseline: getClientBytes()}
 	monitor.stopSampling = h.startTask(ctx, func(ctx context.Context) {
 		for wait.Sleep(ctx, memorySampleInterval) == nil {
-			if status, err := h.fetchClusterStatus(ctx); ctx.Err() == nil {
+			if status, err := h.queryClusterStatus(ctx, nodeIDs, &api.GetNodeStatus{}); ctx.Err() == nil {
 				monitor.recordStatus(status, err)
 			}
 		}

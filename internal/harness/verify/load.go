@@ -44,7 +44,7 @@ func (r *run) runWorkload(ctx context.Context, config history.Config, clientConf
 	var follower *feedcheck.Follower
 	if r.HasFeed {
 		var err error
-		if follower, err = feedcheck.StartFollower(ctx, stores[0], func(client.FeedEvent) {}); err != nil {
+		if follower, err = feedcheck.StartFollower(ctx, stores[0], feedcheck.Source{}, func(client.FeedEvent) {}); err != nil {
 			return err
 		}
 	}

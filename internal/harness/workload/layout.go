@@ -145,5 +145,13 @@ type Shard struct{ Index, Count int }
 // AllPartitions is the shard of a process that works alone.
 var AllPartitions = Shard{Index: 0, Count: 1}
 
+// Validate reports an index that is not below the count.
+func (s Shard) Validate() error {
+	if s.Index >= s.Count {
+		return fmt.Errorf("shard index %d is not below shard count %d", s.Index, s.Count)
+	}
+	return nil
+}
+
 // Contains reports whether the shard includes the partition with that index.
 func (s Shard) Contains(partition int) bool { return partition%s.Count == s.Index }
