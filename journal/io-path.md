@@ -80,13 +80,30 @@ target is 45%. The p99 was 12.6, 16.1 and 7.4 ms, against 13.0, 13.8 and 7.1.
 The writer as a task reverses the rejection of `io_submit` on a loop's thread. It is still a blocking system call, and a spare worker takes
 over after 10 ms, which is when the runtime would have noticed. On an idle log that takes 100 ms.
 
+## Sockets close before the address space is released
+
+The kernel destroys a process's asynchronous I/O context, which takes two RCU grace periods, and frees its pages before it closes its sockets. Peers therefore
+noticed `kill -9` late. `bench failover --faults kill` gave 61 to 107 ms, against 9 to 20 for 702112f. A node with many gigabytes would be late without that context too.
+
+| Option | Verdict |
+|---|---|
+| A blocking write on its own thread | Not measured. It restores the thread wake-ups that the direct writer removed |
+| `io_uring`, whose teardown is asynchronous | Default container profiles deny it |
+| A thread with its own descriptor table | The last thread to leave the address space releases it, and nothing determines which that is |
+| **A child process that shares only the address space** | Chosen. It takes 40 instructions, since it can use neither the runtime nor a stack |
+
+Three kills each, on four CPUs of a busy machine: 82, 107 and 79 ms without the child, and 6, 16 and 8 ms with it.
+
+The late closing also kept the directory locked until the last write had ended. The child now keeps a second lock for that. The costs: `ps` shows two processes, a
+signal to the whole process group or cgroup still has the delay, and so has arm64, for which no machine was available to test the assembly.
+
+**A pause was no regression.** One run had taken 689 ms against 467. In three alternating runs of `bench failover --faults pause --repeats 3` on an idle machine,
+the nine failovers of 702112f took 369 to 570 ms, and no payment of this build took over 473 ms. Scheduling delays extend the timeout up to 700 ms by design, which probably explains that run.
+
 ## Open
 
 - What remains at the low rate is mostly the kernel: 13% in sends, 12% in waking up, 8% in `io_submit`. Only fewer messages and syncs would help.
 - An idle node with 3,300 replicas took 2.3% of a core, and one of three 3.1%, against a target of 2%. Half of that is waking threads, for pings, for the
   100 ms timers of `PaceRuntimeMonitor` and of Pebble's compaction scheduler, and for reading each thread's `schedstat`.
 - More loops divide the memory limit and the window to each peer.
-- The kernel destroys a process's asynchronous I/O context before it closes its sockets, so peers notice `kill -9` later. `bench failover --faults kill` gave
-  61 to 107 ms, against 9 to 20 for 702112f and 10 to 23 (once 72) without the direct writer. That order also keeps the directory locked until the last write
-  has ended, so closing the descriptors earlier, from a thread with its own file table or a process that shares the memory, would be unsafe.
 - Every large response locks one `quota.Pool`. Small ones take no lock of it.

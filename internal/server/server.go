@@ -37,6 +37,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/security"
 	"github.com/handoffdb/handoffdb/internal/security/audit"
 	"github.com/handoffdb/handoffdb/internal/transport"
+	"github.com/handoffdb/handoffdb/internal/util/memoryholder"
 )
 
 // Config describes one server.
@@ -152,6 +153,9 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	}
 	if s.directory, err = datadir.Open(config.DataDirectory, config.ClusterID, config.Node.Node.Id); err != nil {
 		return nil, err
+	}
+	if err := memoryholder.Start(s.directory.GetLockFile()); err != nil {
+		s.logger.Warn("peers will notice a crash of this process later", "error", err)
 	}
 	s.startAuditLog()
 	if err := s.prepareBackups(); err != nil {

@@ -31,6 +31,8 @@ const (
 	// lockTimeout lets the kernel finish removing a process that was just killed.
 	lockTimeout      = 2 * time.Second
 	lockPollInterval = 10 * time.Millisecond
+	// ioLockOffset is the byte of lockFile for the I/O lock. The bytes before it are for the process lock.
+	ioLockOffset = 1
 )
 
 type identity struct {
@@ -134,12 +136,18 @@ func (d *Directory) LoadProcessEpochs(handleNoSpace func(error)) (*processepoch.
 	return table, nil
 }
 
+// GetLockFile returns the file that holds the I/O lock. The caller must not close it.
+func (d *Directory) GetLockFile() *os.File { return d.lock }
+
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }
 
 func (d *Directory) acquireLock() error {
 	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockPollInterval) {
-		err := unix.FcntlFlock(d.lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+		err := unix.FcntlFlock(d.lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Len: ioLockOffset})
+		if err == nil {
+			return acquireIOLock(d.lock, unix.F_WRLCK)
+		}
 		if !errors.Is(err, unix.EAGAIN) {
 			return os.NewSyscallError("fcntl", err)
 		}
@@ -213,8 +221,18 @@ func GetOwnerPID(path string) (int, error) {
 	return getLockHolder(lock)
 }
 
+// WaitForRelease returns once the kernel has closed all files of path's owner, which must have ended.
+func WaitForRelease(path string) error {
+	lock, err := os.Open(filepath.Join(path, lockFile))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return acquireIOLock(lock, unix.F_RDLCK)
+}
+
 func getLockHolder(lock *os.File) (int, error) {
-	query := unix.Flock_t{Type: unix.F_WRLCK}
+	query := unix.Flock_t{Type: unix.F_WRLCK, Len: ioLockOffset}
 	if err := unix.FcntlFlock(lock.Fd(), unix.F_GETLK, &query); err != nil || query.Type == unix.F_UNLCK {
 		return 0, os.NewSyscallError("fcntl", err)
 	}

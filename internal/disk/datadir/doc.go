@@ -19,8 +19,12 @@
 // Invariant: file identity only adds suspicion. A snapshot of a volume preserves it, and a file
 // system other than ext4, XFS, Btrfs, ZFS or those of macOS has none, so a match proves nothing.
 //
-// # The lock
+// # The locks
 //
-// The lock is a POSIX record lock, for which the kernel reports the holder. It belongs to the
+// An asynchronous write can outlast its process. Open therefore also waits for the I/O lock, which belongs
+// to the open file, and which package memoryholder keeps until those writes have ended. Releases of format
+// version 3 lock the whole file, so they wait for it too.
+//
+// The process lock is a POSIX record lock, for which the kernel reports the holder. It belongs to the
 // process, so a process must not call Open twice, or GetOwnerPID after Open, on the same directory.
 package datadir

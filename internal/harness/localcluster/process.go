@@ -179,7 +179,11 @@ func (c *Cluster) endNode(id uint64, timeout time.Duration, signals ...syscall.S
 // signalNode signals the current process of a node. If timeout is not 0, it waits
 // that long for the process to exit.
 func (c *Cluster) signalNode(id uint64, timeout time.Duration, signals ...syscall.Signal) error {
-	pid, err := c.GetPID(id)
+	node, err := c.findNode(id)
+	if err != nil {
+		return err
+	}
+	pid, err := datadir.GetOwnerPID(node.DataDirectory)
 	if err != nil {
 		return err
 	}
@@ -196,7 +200,10 @@ func (c *Cluster) signalNode(id uint64, timeout time.Duration, signals ...syscal
 			return fmt.Errorf("node %d, process %d, is still running %v after signal %q", id, pid, timeout, signals[0])
 		}
 	}
-	return nil
+	if timeout == 0 {
+		return nil
+	}
+	return datadir.WaitForRelease(node.DataDirectory)
 }
 
 // hasExited reports whether a process has released its files and ports. Its

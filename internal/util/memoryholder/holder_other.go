@@ -1,0 +1,8 @@
+//go:build !(linux && amd64)
+
+package memoryholder
+
+import "os"
+
+// Start does nothing on this platform.
+func Start(*os.File) error { return nil }
