@@ -1558,8 +1558,10 @@ type ReplicaStatus struct {
 	// Set, with log, if the state precedes a split, so that it has old rows of other partitions.
 	// Those rows include every commit up to this timestamp.
 	SplitOffRowsTimestamp *int64 `protobuf:"varint,250,opt,name=split_off_rows_timestamp,json=splitOffRowsTimestamp,proto3,oneof" json:"split_off_rows_timestamp,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set on the serving leader of the metadata partition.
+	NamedSnapshots []*NamedSnapshot `protobuf:"bytes,680,rep,name=named_snapshots,json=namedSnapshots,proto3" json:"named_snapshots,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1737,6 +1739,13 @@ func (x *ReplicaStatus) GetSplitOffRowsTimestamp() int64 {
 		return *x.SplitOffRowsTimestamp
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetNamedSnapshots() []*NamedSnapshot {
+	if x != nil {
+		return x.NamedSnapshots
+	}
+	return nil
 }
 
 type FollowerLag struct {
@@ -2880,7 +2889,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\thandoffdb\x1a\n" +
-	"load.proto\"\xd6\x04\n" +
+	"load.proto\x1a\x14named_snapshot.proto\"\xd6\x04\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2995,7 +3004,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vNodeProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xa8\a\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xec\a\n" +
 	"\rReplicaStatus\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.handoffdb.RouteR\x05route\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.handoffdb.ReplicaStateR\x05state\x12#\n" +
@@ -3019,7 +3028,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0ecommit_blocker\x18) \x01(\tR\rcommitBlocker\x12!\n" +
 	"\fawaits_split\x182 \x01(\bR\vawaitsSplit\x12%\n" +
 	"\x0ehistory_nonces\x183 \x03(\x06R\rhistoryNonces\x12=\n" +
-	"\x18split_off_rows_timestamp\x18\xfa\x01 \x01(\x03H\x02R\x15splitOffRowsTimestamp\x88\x01\x01B\x12\n" +
+	"\x18split_off_rows_timestamp\x18\xfa\x01 \x01(\x03H\x02R\x15splitOffRowsTimestamp\x88\x01\x01\x12B\n" +
+	"\x0fnamed_snapshots\x18\xa8\x05 \x03(\v2\x18.handoffdb.NamedSnapshotR\x0enamedSnapshotsB\x12\n" +
 	"\x10_transfer_age_msB\x15\n" +
 	"\x13_commits_per_secondB\x1b\n" +
 	"\x19_split_off_rows_timestamp\"i\n" +
@@ -3205,7 +3215,8 @@ var file_cluster_proto_goTypes = []any{
 	(*IncompleteTransaction)(nil),  // 32: handoffdb.IncompleteTransaction
 	nil,                            // 33: handoffdb.NodeStatus.CountersEntry
 	nil,                            // 34: handoffdb.ListIncomplete.ClocksEntry
-	(*LoopLoad)(nil),               // 35: handoffdb.LoopLoad
+	(*NamedSnapshot)(nil),          // 35: handoffdb.NamedSnapshot
+	(*LoopLoad)(nil),               // 36: handoffdb.LoopLoad
 }
 var file_cluster_proto_depIdxs = []int32{
 	6,  // 0: handoffdb.Descriptor.resumed_history:type_name -> handoffdb.ResumedHistory
@@ -3228,26 +3239,27 @@ var file_cluster_proto_depIdxs = []int32{
 	22, // 17: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
 	17, // 18: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
 	21, // 19: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
-	2,  // 20: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
-	8,  // 21: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	20, // 22: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	33, // 23: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	13, // 24: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	3,  // 25: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	23, // 26: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
-	25, // 27: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
-	10, // 28: handoffdb.NodeStatus.policy:type_name -> handoffdb.ClusterPolicy
-	35, // 29: handoffdb.NodeStatus.loop_loads:type_name -> handoffdb.LoopLoad
-	4,  // 30: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	16, // 31: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	4,  // 32: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	34, // 33: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	32, // 34: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	35, // 20: handoffdb.ReplicaStatus.named_snapshots:type_name -> handoffdb.NamedSnapshot
+	2,  // 21: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
+	8,  // 22: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	20, // 23: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	33, // 24: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	13, // 25: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	3,  // 26: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	23, // 27: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
+	25, // 28: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
+	10, // 29: handoffdb.NodeStatus.policy:type_name -> handoffdb.ClusterPolicy
+	36, // 30: handoffdb.NodeStatus.loop_loads:type_name -> handoffdb.LoopLoad
+	4,  // 31: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	16, // 32: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 33: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	34, // 34: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	32, // 35: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3256,6 +3268,7 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_load_proto_init()
+	file_named_snapshot_proto_init()
 	file_cluster_proto_msgTypes[13].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[26].OneofWrappers = []any{}

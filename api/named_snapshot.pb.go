@@ -34,7 +34,13 @@ type NamedSnapshot struct {
 	// All partitions have pinned it.
 	IsActive bool `protobuf:"varint,4,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
 	// The timestamp is that of an ordinary snapshot, which all clocks have reached.
-	HasCut        bool `protobuf:"varint,5,opt,name=has_cut,json=hasCut,proto3" json:"has_cut,omitempty"`
+	HasCut bool `protobuf:"varint,5,opt,name=has_cut,json=hasCut,proto3" json:"has_cut,omitempty"`
+	// Partitions may still have its pin. Excludes is_active.
+	IsDeleting bool `protobuf:"varint,6,opt,name=is_deleting,json=isDeleting,proto3" json:"is_deleting,omitempty"`
+	// A partition that refuses writes for lack of disk space keeps the pin.
+	SurvivesFullDisk bool `protobuf:"varint,7,opt,name=survives_full_disk,json=survivesFullDisk,proto3" json:"survives_full_disk,omitempty"`
+	// The wall time at which the metadata partition added it.
+	CreationTime  int64 `protobuf:"varint,8,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +108,27 @@ func (x *NamedSnapshot) GetHasCut() bool {
 		return x.HasCut
 	}
 	return false
+}
+
+func (x *NamedSnapshot) GetIsDeleting() bool {
+	if x != nil {
+		return x.IsDeleting
+	}
+	return false
+}
+
+func (x *NamedSnapshot) GetSurvivesFullDisk() bool {
+	if x != nil {
+		return x.SurvivesFullDisk
+	}
+	return false
+}
+
+func (x *NamedSnapshot) GetCreationTime() int64 {
+	if x != nil {
+		return x.CreationTime
+	}
+	return 0
 }
 
 // The named snapshots of a cluster, or those that one partition has pinned.
@@ -212,6 +239,7 @@ type UpdateSnapshot struct {
 	//
 	//	*UpdateSnapshot_Add
 	//	*UpdateSnapshot_ActivateId
+	//	*UpdateSnapshot_DeactivateId
 	//	*UpdateSnapshot_RemoveId
 	Step          isUpdateSnapshot_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
@@ -273,6 +301,15 @@ func (x *UpdateSnapshot) GetActivateId() uint64 {
 	return 0
 }
 
+func (x *UpdateSnapshot) GetDeactivateId() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*UpdateSnapshot_DeactivateId); ok {
+			return x.DeactivateId
+		}
+	}
+	return 0
+}
+
 func (x *UpdateSnapshot) GetRemoveId() uint64 {
 	if x != nil {
 		if x, ok := x.Step.(*UpdateSnapshot_RemoveId); ok {
@@ -295,7 +332,13 @@ type UpdateSnapshot_ActivateId struct {
 	ActivateId uint64 `protobuf:"fixed64,2,opt,name=activate_id,json=activateId,proto3,oneof"`
 }
 
+type UpdateSnapshot_DeactivateId struct {
+	// Marks a snapshot as is_deleting.
+	DeactivateId uint64 `protobuf:"fixed64,4,opt,name=deactivate_id,json=deactivateId,proto3,oneof"`
+}
+
 type UpdateSnapshot_RemoveId struct {
+	// Follows deactivate_id once no partition has the pin.
 	RemoveId uint64 `protobuf:"fixed64,3,opt,name=remove_id,json=removeId,proto3,oneof"`
 }
 
@@ -303,28 +346,35 @@ func (*UpdateSnapshot_Add) isUpdateSnapshot_Step() {}
 
 func (*UpdateSnapshot_ActivateId) isUpdateSnapshot_Step() {}
 
+func (*UpdateSnapshot_DeactivateId) isUpdateSnapshot_Step() {}
+
 func (*UpdateSnapshot_RemoveId) isUpdateSnapshot_Step() {}
 
 var File_named_snapshot_proto protoreflect.FileDescriptor
 
 const file_named_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x14named_snapshot.proto\x12\thandoffdb\"\x87\x01\n" +
+	"\x14named_snapshot.proto\x12\thandoffdb\"\xfb\x01\n" +
 	"\rNamedSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\x1b\n" +
 	"\tis_active\x18\x04 \x01(\bR\bisActive\x12\x17\n" +
-	"\ahas_cut\x18\x05 \x01(\bR\x06hasCut\"c\n" +
+	"\ahas_cut\x18\x05 \x01(\bR\x06hasCut\x12\x1f\n" +
+	"\vis_deleting\x18\x06 \x01(\bR\n" +
+	"isDeleting\x12,\n" +
+	"\x12survives_full_disk\x18\a \x01(\bR\x10survivesFullDisk\x12#\n" +
+	"\rcreation_time\x18\b \x01(\x03R\fcreationTime\"c\n" +
 	"\x0fSnapshotCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x126\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x18.handoffdb.NamedSnapshotR\tsnapshots\"\"\n" +
 	"\fGetSnapshots\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x88\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xaf\x01\n" +
 	"\x0eUpdateSnapshot\x12,\n" +
 	"\x03add\x18\x01 \x01(\v2\x18.handoffdb.NamedSnapshotH\x00R\x03add\x12!\n" +
 	"\vactivate_id\x18\x02 \x01(\x06H\x00R\n" +
-	"activateId\x12\x1d\n" +
+	"activateId\x12%\n" +
+	"\rdeactivate_id\x18\x04 \x01(\x06H\x00R\fdeactivateId\x12\x1d\n" +
 	"\tremove_id\x18\x03 \x01(\x06H\x00R\bremoveIdB\x06\n" +
 	"\x04stepB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
@@ -365,6 +415,7 @@ func file_named_snapshot_proto_init() {
 	file_named_snapshot_proto_msgTypes[3].OneofWrappers = []any{
 		(*UpdateSnapshot_Add)(nil),
 		(*UpdateSnapshot_ActivateId)(nil),
+		(*UpdateSnapshot_DeactivateId)(nil),
 		(*UpdateSnapshot_RemoveId)(nil),
 	}
 	type x struct{}

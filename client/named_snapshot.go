@@ -28,17 +28,22 @@ type NamedSnapshotConfig struct {
 	// At is a future time. The snapshot has exactly the commits whose Txn.GetCommitTimestamp is at most
 	// At.UnixNano(). With the zero value it is taken now, with the guarantees of OpenSnapshot.
 	At time.Time
+	// SurvivesFullDisk keeps the snapshot even if writes then fail with ErrDiskFull until its deletion. By default a
+	// partition that refuses writes for lack of space ends the snapshot, and its reads fail with ErrSnapshotExpired.
+	SurvivesFullDisk bool
 }
 
 // NamedSnapshot is an entry of the cluster's catalog of snapshots.
 type NamedSnapshot struct {
 	NamedSnapshotConfig
-	// IsComplete is false during the creation, and after an interrupted one.
+	// IsComplete is false during the creation and the deletion, and after an interrupted one.
 	IsComplete bool
+	IsDeleting bool
 }
 
 func convertNamedSnapshot(snapshot *api.NamedSnapshot) NamedSnapshot {
-	return NamedSnapshot{NamedSnapshotConfig{snapshot.Name, time.Unix(0, snapshot.Timestamp).UTC()}, snapshot.IsActive}
+	config := NamedSnapshotConfig{snapshot.Name, time.Unix(0, snapshot.Timestamp).UTC(), snapshot.SurvivesFullDisk}
+	return NamedSnapshot{config, snapshot.IsActive, snapshot.IsDeleting}
 }
 
 // CreateNamedSnapshot stores a snapshot that any process can open by its name. From its time until its deletion,
@@ -47,7 +52,7 @@ func (c *Client) CreateNamedSnapshot(ctx context.Context, config NamedSnapshotCo
 	if err := api.ValidateSnapshotName(config.Name); err != nil {
 		return NamedSnapshot{}, convertValidationError(err)
 	}
-	requested := &api.NamedSnapshot{Name: config.Name, HasCut: config.At.IsZero()}
+	requested := &api.NamedSnapshot{Name: config.Name, HasCut: config.At.IsZero(), SurvivesFullDisk: config.SurvivesFullDisk}
 	if requested.HasCut {
 		source, err := c.OpenSnapshot(ctx, nil, nil, WithRenewal())
 		if err != nil {
@@ -78,7 +83,8 @@ func (c *Client) ListNamedSnapshots(ctx context.Context) ([]NamedSnapshot, error
 	return snapshots, convertResponseError(err)
 }
 
-// DeleteNamedSnapshot frees the rows that a snapshot retains. Its readers get ErrSnapshotExpired. With TLS it needs the role admin.
+// DeleteNamedSnapshot frees the rows that a snapshot retains. Its readers get ErrSnapshotExpired.
+// After an error it must be repeated. With TLS it needs the role admin.
 func (c *Client) DeleteNamedSnapshot(ctx context.Context, name string) error {
 	if err := api.ValidateSnapshotName(name); err != nil {
 		return convertValidationError(err)

@@ -155,3 +155,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The cluster has had no full backup or base copy for two days.
+      - alert: HandoffDBSnapshotIsOld
+        expr: max by (name) (handoffdb_named_snapshot_age_seconds) > 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The snapshot {{ $labels.name }} has retained overwritten rows for {{ $value | humanizeDuration }}."

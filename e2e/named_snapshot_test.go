@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strconv"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
 )
@@ -68,6 +70,9 @@ func TestNamedSnapshotHasExactlyTheCommitsUpToItsTime(t *testing.T) {
 	c.runCommand("snapshot", "create", "tomorrow", "--at", midnight.Add(24*time.Hour).Format(time.RFC3339))
 	c.requireCommandFailure("in the future", "scan", "", "", "--snapshot", "tomorrow", "--timeout", "1m")
 	require.Regexp(t, `^NAME.*\nopening +active.*\ntomorrow +active.*\n$`, c.runCommand("snapshot", "list"))
+	c.requirePage(c.locatePartition(api.MetadataPartitionID).LeaderId, "/metrics", http.StatusOK,
+		`handoffdb_named_snapshot_age_seconds{name="opening"} `, `handoffdb_named_snapshot_age_seconds{name="tomorrow"} 0`+"\n")
+	c.requireCommandFailure("in use", "snapshot", "create", "tomorrow", "--at", midnight.Add(24*time.Hour).Format(time.RFC3339), "--survive-full-disk")
 }
 
 func TestNamedSnapshotIsOpenedAtItsTime(t *testing.T) {

@@ -18,15 +18,18 @@ func init() {
 }
 
 type snapshotFields struct {
-	Name      string `json:"name"`
-	State     string `json:"state"`
-	Timestamp string `json:"timestamp"`
+	Name             string `json:"name"`
+	State            string `json:"state"`
+	Timestamp        string `json:"timestamp"`
+	SurvivesFullDisk bool   `json:"survives_full_disk"`
 }
 
 func newSnapshotFields(snapshot client.NamedSnapshot) snapshotFields {
-	fields := snapshotFields{snapshot.Name, "creating", formatTimestamp(snapshot.At.UnixNano())}
+	fields := snapshotFields{snapshot.Name, "creating", formatTimestamp(snapshot.At.UnixNano()), snapshot.SurvivesFullDisk}
 	if snapshot.IsComplete {
 		fields.State = "active"
+	} else if snapshot.IsDeleting {
+		fields.State = "deleting"
 	}
 	return fields
 }
@@ -40,7 +43,8 @@ func newSnapshotCreateCommand() *cobra.Command {
 		Long: `Take a snapshot of all keys, which "scan --snapshot NAME" reads. With --at it has exactly
 the commits whose timestamp is not later, and the command may be repeated.
 
-From its time until "snapshot delete", every write also stores the row that it replaces.`,
+From its time until "snapshot delete", every write also stores the row that it replaces.
+A partition that refuses writes for lack of disk space ends the snapshot.`,
 		Example: `  handoffdb snapshot create --cluster D day-2030-01-31 --at 2030-02-01T00:00:00Z`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -61,6 +65,7 @@ From its time until "snapshot delete", every write also stores the row that it r
 		},
 	}
 	command.Flags().Var(&at, "at", "future time of the snapshot; by default now")
+	command.Flags().BoolVar(&config.SurvivesFullDisk, "survive-full-disk", false, "keep the snapshot even if writes then fail for lack of disk space")
 	return command
 }
 

@@ -37,6 +37,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.FollowerLags = r.leader.listFollowerLags()
 		status.Takeover = &api.Takeover{AgeUs: (r.worker.loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover, Kind: r.leader.takeoverKind}
 		status.CommitBlocker, status.WriteRefusal = r.leader.describeCommitBlocker(), r.leader.describeWriteRefusal()
+		status.NamedSnapshots = r.state.State.SnapshotCatalog.GetSnapshots()
 	case r.leader != nil && r.leader.switcher.IsActive():
 		status.State = api.ReplicaState_REPLICA_STATE_SWITCHING
 	case r.group.GetRole() != consensus.RoleFollower:

@@ -107,6 +107,8 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.State.SnapshotCatalog = body.SnapshotCatalog
 	case *logpb.Command_SyncSnapshots:
 		p.History.applySnapshotCatalog(body.SyncSnapshots)
+	case *logpb.Command_DropNamedPin:
+		p.History.dropNamedPins(func(pin *api.NamedSnapshot) bool { return pin.Id == body.DropNamedPin })
 	case *logpb.Command_TrimUndoCount:
 		p.History.trimUndoRecords(int(body.TrimUndoCount))
 	}

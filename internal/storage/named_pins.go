@@ -12,6 +12,16 @@ func (h *History) GetNamedPin(snapshotID uint64) *api.NamedSnapshot {
 	return h.state.NamedPins.FindByID(snapshotID)
 }
 
+// FindReclaimablePin returns the oldest named pin that causes undo records and that a full disk may end, or nil.
+func (h *History) FindReclaimablePin() (oldest *api.NamedSnapshot) {
+	for _, pin := range h.state.NamedPins.GetSnapshots() {
+		if !pin.SurvivesFullDisk && pin.Timestamp < h.state.Clock && (oldest == nil || pin.Timestamp < oldest.Timestamp) {
+			oldest = pin
+		}
+	}
+	return oldest
+}
+
 // getLowestNamedTimestamp returns math.MaxInt64 if there is no named pin.
 func (h *History) getLowestNamedTimestamp() int64 {
 	timestamp := int64(math.MaxInt64)
@@ -35,17 +45,20 @@ func (h *History) hasVersionsOf(snapshot *api.NamedSnapshot) bool {
 	return h.state.Clock <= snapshot.Timestamp || pin != nil && pin.Timestamp <= snapshot.Timestamp
 }
 
-// applySnapshotCatalog drops the named pins that catalog lacks, and adds those of the snapshots that are being
-// created. It never adds an active one: a partition that lacks its pin has lost data or was restored.
+// applySnapshotCatalog drops the named pins that catalog lacks or is deleting, and adds those of the snapshots
+// that are being created. It never adds an active one: a partition that lacks its pin has lost data or was restored.
 func (h *History) applySnapshotCatalog(catalog *api.SnapshotCatalog) {
 	if catalog.Version <= h.state.NamedPins.GetVersion() {
 		return
 	}
-	h.dropNamedPins(func(pin *api.NamedSnapshot) bool { return catalog.FindByID(pin.Id) == nil })
+	h.dropNamedPins(func(pin *api.NamedSnapshot) bool {
+		snapshot := catalog.FindByID(pin.Id)
+		return snapshot == nil || snapshot.IsDeleting
+	})
 	pins := &api.SnapshotCatalog{Version: catalog.Version, Snapshots: slices.Clone(h.state.NamedPins.GetSnapshots())}
 	for _, snapshot := range catalog.Snapshots {
-		if pins.FindByID(snapshot.Id) == nil && !snapshot.IsActive && h.hasVersionsOf(snapshot) {
-			pins.Snapshots = append(pins.Snapshots, &api.NamedSnapshot{Id: snapshot.Id, Timestamp: snapshot.Timestamp})
+		if pins.FindByID(snapshot.Id) == nil && !snapshot.IsActive && !snapshot.IsDeleting && h.hasVersionsOf(snapshot) {
+			pins.Snapshots = append(pins.Snapshots, &api.NamedSnapshot{Id: snapshot.Id, Timestamp: snapshot.Timestamp, SurvivesFullDisk: snapshot.SurvivesFullDisk})
 		}
 	}
 	h.state.NamedPins = pins

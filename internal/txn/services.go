@@ -33,7 +33,7 @@ func (m *Manager) startServices(replica Replica) {
 	m.cleanup = cleanup.NewService(leader, view, m.cuts.ForgetUnpinned, &m.cleaners)
 	m.snapshots = snapshot.NewService(leader, snapshot.Dependencies{
 		Peers: replica, Cluster: replica, Prepared: view, Cuts: m.cuts, Cleaner: m.cleanup, RestoreLock: m.restore,
-		WaitingReads: waitingReads, Unpins: &m.unpins,
+		WaitingReads: waitingReads, Unpins: &m.unpins, IsDiskFull: m.disk.hasLastingShortage,
 	})
 
 	m.disk = diskGate{leader: leader, load: replica}

@@ -54,6 +54,10 @@ func (c Cluster) CreateNamedSnapshot(ctx context.Context, requested *api.NamedSn
 	switch {
 	case snapshot.GetTimestamp() != requested.Timestamp:
 		return nil, fmt.Errorf("%w: %q has the time %s", ErrSnapshotExists, requested.Name, formatTime(snapshot.GetTimestamp()))
+	case snapshot.IsDeleting:
+		return nil, fmt.Errorf("%w: the deletion of %q is incomplete", ErrSnapshotExists, requested.Name)
+	case snapshot.SurvivesFullDisk != requested.SurvivesFullDisk:
+		return nil, fmt.Errorf("%w: %q has SurvivesFullDisk %t", ErrSnapshotExists, requested.Name, snapshot.SurvivesFullDisk)
 	case snapshot.IsActive:
 		return snapshot, nil
 	}
@@ -68,21 +72,25 @@ func (c Cluster) CreateNamedSnapshot(ctx context.Context, requested *api.NamedSn
 	if catalog, err = c.updateSnapshotCatalog(ctx, &api.UpdateSnapshot{Step: &api.UpdateSnapshot_ActivateId{ActivateId: snapshot.Id}}); err != nil {
 		return nil, err
 	}
-	if snapshot = catalog.FindByID(snapshot.Id); snapshot == nil {
+	if snapshot = catalog.FindByID(snapshot.Id); !snapshot.GetIsActive() {
 		return nil, fmt.Errorf("%w: %q was deleted during its creation", ErrSnapshotNotFound, requested.Name)
 	}
 	return snapshot, nil
 }
 
 func (c Cluster) removeNamedSnapshot(ctx context.Context, snapshotID uint64) error {
-	catalog, err := c.updateSnapshotCatalog(ctx, &api.UpdateSnapshot{Step: &api.UpdateSnapshot_RemoveId{RemoveId: snapshotID}})
+	catalog, err := c.updateSnapshotCatalog(ctx, &api.UpdateSnapshot{Step: &api.UpdateSnapshot_DeactivateId{DeactivateId: snapshotID}})
 	if err == nil {
 		_, err = c.syncNamedPins(ctx, catalog, snapshotID)
+	}
+	if err == nil {
+		_, err = c.updateSnapshotCatalog(ctx, &api.UpdateSnapshot{Step: &api.UpdateSnapshot_RemoveId{RemoveId: snapshotID}})
 	}
 	return err
 }
 
-// DeleteNamedSnapshot also sends the catalog to the partitions if name is absent, which completes an interrupted call.
+// DeleteNamedSnapshot also sends the catalog to the partitions if name is absent, which drops the pins of
+// snapshots that an unsafe recovery of the metadata partition has lost.
 func (c Cluster) DeleteNamedSnapshot(ctx context.Context, name string) error {
 	catalog, _, err := c.GetSnapshotCatalog(ctx, name)
 	if err != nil {
@@ -105,7 +113,7 @@ func (c Cluster) WaitForNamedSnapshot(ctx context.Context, name string) (*api.Na
 		switch {
 		case err != nil:
 			return nil, err
-		case snapshot == nil:
+		case snapshot == nil || snapshot.IsDeleting:
 			return nil, fmt.Errorf("%w: %q", ErrSnapshotNotFound, name)
 		case !snapshot.IsActive:
 			return nil, fmt.Errorf("%w: the creation of %q is incomplete", ErrSnapshotNotFound, name)

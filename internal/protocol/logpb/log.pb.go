@@ -57,6 +57,7 @@ type Command struct {
 	//	*Command_CheckId
 	//	*Command_SnapshotCatalog
 	//	*Command_SyncSnapshots
+	//	*Command_DropNamedPin
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -342,6 +343,15 @@ func (x *Command) GetSyncSnapshots() *api.SnapshotCatalog {
 	return nil
 }
 
+func (x *Command) GetDropNamedPin() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_DropNamedPin); ok {
+			return x.DropNamedPin
+		}
+	}
+	return 0
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -463,12 +473,17 @@ type Command_CheckId struct {
 }
 
 type Command_SnapshotCatalog struct {
-	// Replaces PartitionState.snapshot_catalog. This command and the next need format version 4.
+	// Replaces PartitionState.snapshot_catalog. This command and the next two need format version 4.
 	SnapshotCatalog *api.SnapshotCatalog `protobuf:"bytes,680,opt,name=snapshot_catalog,json=snapshotCatalog,proto3,oneof"`
 }
 
 type Command_SyncSnapshots struct {
 	SyncSnapshots *api.SnapshotCatalog `protobuf:"bytes,681,opt,name=sync_snapshots,json=syncSnapshots,proto3,oneof"`
+}
+
+type Command_DropNamedPin struct {
+	// The ID of a named snapshot whose undo records a full disk cannot keep.
+	DropNamedPin uint64 `protobuf:"fixed64,682,opt,name=drop_named_pin,json=dropNamedPin,proto3,oneof"`
 }
 
 func (*Command_Commit) isCommand_Body() {}
@@ -524,6 +539,8 @@ func (*Command_CheckId) isCommand_Body() {}
 func (*Command_SnapshotCatalog) isCommand_Body() {}
 
 func (*Command_SyncSnapshots) isCommand_Body() {}
+
+func (*Command_DropNamedPin) isCommand_Body() {}
 
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2372,7 +2389,7 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\n" +
-	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\x88\v\n" +
+	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xb1\v\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2404,7 +2421,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChanges\x12\x1c\n" +
 	"\bcheck_id\x18\x8a\x05 \x01(\x06H\x00R\acheckId\x12H\n" +
 	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\x0fsnapshotCatalog\x12D\n" +
-	"\x0esync_snapshots\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\rsyncSnapshotsB\x06\n" +
+	"\x0esync_snapshots\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\rsyncSnapshots\x12'\n" +
+	"\x0edrop_named_pin\x18\xaa\x05 \x01(\x06H\x00R\fdropNamedPinB\x06\n" +
 	"\x04body\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2722,6 +2740,7 @@ func file_logpb_log_proto_init() {
 		(*Command_CheckId)(nil),
 		(*Command_SnapshotCatalog)(nil),
 		(*Command_SyncSnapshots)(nil),
+		(*Command_DropNamedPin)(nil),
 	}
 	file_logpb_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_logpb_log_proto_msgTypes[21].OneofWrappers = []any{}

@@ -658,6 +658,21 @@ func (m *Command_SyncSnapshots) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_DropNamedPin) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_DropNamedPin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DropNamedPin))
+	i--
+	dAtA[i] = 0x2a
+	i--
+	dAtA[i] = 0xd1
+	return len(dAtA) - i, nil
+}
 func (m *Lock) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2704,6 +2719,15 @@ func (m *Command_SyncSnapshots) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_DropNamedPin) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *Lock) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4347,6 +4371,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_SyncSnapshots{SyncSnapshots: v}
 			}
 			iNdEx = postIndex
+		case 682:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropNamedPin", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Command_DropNamedPin{DropNamedPin: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9483,6 +9518,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Command_SyncSnapshots{SyncSnapshots: v}
 			}
 			iNdEx = postIndex
+		case 682:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropNamedPin", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Command_DropNamedPin{DropNamedPin: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRegionAlertsFireAndResolve(t *testing.T) {
+func TestAlertsFireAndResolve(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("needs promtool, from Debian's prometheus package")
 	}
-	output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/region_alerts.yml").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/region_alerts.yml", "testdata/snapshot_alerts.yml").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

@@ -106,6 +106,7 @@ func (getState collector) Collect(output chan<- prometheus.Metric) {
 	if state.Status != nil {
 		output <- prometheus.MustNewConstMetric(clockOffsetGauge, prometheus.GaugeValue, state.ClockOffset.Seconds())
 		collectLags(output, state.Status)
+		collectNamedSnapshots(output, state.Status)
 		collectGauges(output, state.Status)
 		collectCounters(output, state.Status.Counters)
 	}

@@ -71,7 +71,8 @@ func TestAlertsUseExportedMetrics(t *testing.T) {
 		t.Fatal(err)
 	}
 	backups := &admin.BackupStatus{Record: &api.ArchiveRecord{IsRunning: true}, LastBackupTimestamp: 1}
-	output := scrapeMetrics(State{Status: &api.NodeStatus{}, CertificateExpiry: time.Now(), Storage: &Storage{}, Backups: backups})
+	status := &api.NodeStatus{Replicas: []*api.ReplicaStatus{{Route: &api.Route{}, NamedSnapshots: []*api.NamedSnapshot{{Name: "day"}}}}}
+	output := scrapeMetrics(State{Status: status, CertificateExpiry: time.Now(), Storage: &Storage{}, Backups: backups})
 	for _, name := range regexp.MustCompile(`handoffdb_\w+({\w+="\w+"})?`).FindAllString(string(alerts), -1) {
 		if !strings.Contains(output, "\n"+name) {
 			t.Errorf("deploy/alerts.yml uses %s, which is not exported", name)

@@ -29,7 +29,7 @@ func (s *Service) handleUpdateFeed(call service.Call, update *api.UpdateFeed) {
 		return
 	}
 	// With the wall time, the version also exceeds those that an unsafe recovery has lost.
-	catalog.Version = max(catalog.Version+1, s.leader.Runtime.GetWallTime())
+	catalog.Version = max(catalog.Version+1, s.leader.GetClampedTime())
 	s.proposedCatalog = catalog
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_FeedCatalog{FeedCatalog: catalog}}, func(storage.Effects) {
 		call.Respond(&api.Response{FeedCatalog: catalog})

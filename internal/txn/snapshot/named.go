@@ -20,6 +20,23 @@ func (s *Service) handleSyncSnapshots(call service.Call, catalog *api.SnapshotCa
 	})
 }
 
+// Tick implements service.Service. While the partition refuses writes for lack of space, it drops one named pin
+// after the trim of the previous one, so that a forgotten snapshot cannot stop the writes for good.
+func (s *Service) Tick(isSweepDue bool) (isBusy bool) {
+	partition := s.leader.Partition
+	if !isSweepDue || s.isDroppingPin || len(partition.State.UndoCursor) > 0 {
+		return false
+	}
+	if pin := partition.History.FindReclaimablePin(); pin != nil && s.IsDiskFull() {
+		s.isDroppingPin = true
+		s.leader.Propose(&logpb.Command{Body: &logpb.Command_DropNamedPin{DropNamedPin: pin.Id}}, func(storage.Effects) {
+			s.isDroppingPin = false
+			s.Cleaner.StartCleanup()
+		})
+	}
+	return false
+}
+
 // hasNamedPin reports whether read belongs to a named snapshot whose versions are retained.
 func (s *Service) hasNamedPin(read *api.Read) bool {
 	pin := s.leader.Partition.History.GetNamedPin(read.SnapshotId)

@@ -44,6 +44,8 @@ type Dependencies struct {
 	WaitingReads *service.WaitingReads
 	// Unpins is shared by the Services of one event loop.
 	Unpins *UnpinQueue
+	// IsDiskFull reports whether the partition refuses writes until space is freed.
+	IsDiskFull func() bool
 }
 
 // Service executes the pins, unpins and snapshot reads of one leader.
@@ -54,6 +56,7 @@ type Service struct {
 
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount int
+	isDroppingPin   bool
 	clockSurvey     clockSurvey
 }
 

@@ -1,9 +1,9 @@
 // Package snapshotcatalog keeps the list of named snapshots in the metadata partition.
 //
 // A client adds a snapshot, sends the catalog to all user partitions, and activates the snapshot once each has
-// reported its pin. To delete one, it removes the entry and sends the catalog again. Each partition remembers
-// the catalog's version, so a delayed request neither revives a pin nor drops a later one. Package snapshot
-// describes the pins.
+// reported its pin. To delete one, it marks the entry, sends the catalog again, and only then removes the entry, so
+// that the catalog lists every snapshot that still takes space. Each partition remembers the catalog's version, so a
+// delayed request neither revives a pin nor drops a later one. Package snapshot describes the pins.
 package snapshotcatalog
 
 import (
@@ -59,27 +59,33 @@ func (s *Service) handleGet(call service.Call, name string) {
 
 func (s *Service) handleUpdate(call service.Call, update *api.UpdateSnapshot) {
 	catalog := proto.CloneOf(cmp.Or(s.proposed, s.leader.Partition.State.SnapshotCatalog, &api.SnapshotCatalog{}))
-	if updateCatalog(catalog, update); len(catalog.Snapshots) > api.MaxNamedSnapshotCount {
+	wallTime := s.leader.GetClampedTime()
+	if updateCatalog(catalog, update, wallTime); len(catalog.Snapshots) > api.MaxNamedSnapshotCount {
 		s.leader.RespondAsLeader(call, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the cluster has reached its limit of %d named snapshots", api.MaxNamedSnapshotCount))
 		return
 	}
 	// With the wall time, the version also exceeds those that an unsafe recovery has lost.
-	catalog.Version = max(catalog.Version+1, s.leader.Runtime.GetWallTime())
+	catalog.Version = max(catalog.Version+1, wallTime)
 	s.proposed = catalog
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_SnapshotCatalog{SnapshotCatalog: catalog}}, func(storage.Effects) {
 		call.Respond(&api.Response{SnapshotCatalog: catalog})
 	})
 }
 
-func updateCatalog(catalog *api.SnapshotCatalog, update *api.UpdateSnapshot) {
+func updateCatalog(catalog *api.SnapshotCatalog, update *api.UpdateSnapshot, wallTime int64) {
 	switch step := update.Step.(type) {
 	case *api.UpdateSnapshot_Add:
 		if catalog.FindByName(step.Add.Name) == nil && catalog.FindByID(step.Add.Id) == nil {
-			catalog.Snapshots = append(catalog.Snapshots, step.Add)
+			added := proto.CloneOf(step.Add)
+			added.CreationTime, catalog.Snapshots = wallTime, append(catalog.Snapshots, added)
 		}
 	case *api.UpdateSnapshot_ActivateId:
 		if snapshot := catalog.FindByID(step.ActivateId); snapshot != nil {
-			snapshot.IsActive = true
+			snapshot.IsActive = !snapshot.IsDeleting
+		}
+	case *api.UpdateSnapshot_DeactivateId:
+		if snapshot := catalog.FindByID(step.DeactivateId); snapshot != nil {
+			snapshot.IsActive, snapshot.IsDeleting = false, true
 		}
 	case *api.UpdateSnapshot_RemoveId:
 		catalog.Snapshots = slices.DeleteFunc(catalog.Snapshots, func(snapshot *api.NamedSnapshot) bool { return snapshot.Id == step.RemoveId })
