@@ -206,7 +206,7 @@ func TestSnapshotsAndFeedAgreeWithReturnedTimestamps(t *testing.T) {
 		paymentsByID: map[client.TransactionID]ledgerPayment{}, deliveredTimestamps: map[client.TransactionID]int64{}, rowsByTimestamp: map[int64]map[string]string{},
 	}
 	r.attachToCluster()
-	follower, err := feedcheck.StartFollower(r.ctx, r.connect(true), func(event client.FeedEvent) {
+	follower, err := feedcheck.StartFollower(r.ctx, r.connect(true), feedcheck.Source{}, func(event client.FeedEvent) {
 		if event.Kind == client.FeedTransaction {
 			r.deliveredTimestamps[event.TransactionID] = event.Timestamp
 		}
