@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -19,9 +20,34 @@ const (
 
 // group is one request, and the sources of its queries.
 type group struct {
-	sources   []*source
-	queries   []*api.ChangeQuery
+	sources []*source
+	queries []*api.ChangeQuery
+	// routes are those that were cached when the queries were added.
+	routes    []*api.Route
 	byteCount int
+}
+
+// groupKey is equal for partitions that one event loop probably leads.
+type groupKey struct {
+	leaderID, loopIndex uint64
+	// voters is set if the leader is in doubt. The leader of one such partition leads a share of the others.
+	voters string
+}
+
+// groupList fills one group per key at a time.
+type groupList struct {
+	groups     []*group
+	openGroups map[groupKey]*group
+}
+
+func (l *groupList) addQuery(key groupKey, s *source, route *api.Route, query *api.ChangeQuery) {
+	g := l.openGroups[key]
+	if g == nil || len(g.queries) == api.MaxChangeQueries || g.byteCount+int(query.MaxBytes) > api.MaxChangeBytes {
+		g = &group{}
+		l.groups, l.openGroups[key] = append(l.groups, g), g
+	}
+	g.sources, g.queries, g.routes = append(g.sources, s), append(g.queries, query), append(g.routes, route)
+	g.byteCount += int(query.MaxBytes)
 }
 
 // fetchPages works toward a higher position of the first source, which is empty.
@@ -55,7 +81,7 @@ func (r *Reader) fetchPages(ctx context.Context) error {
 }
 
 // planGroups divides the free buffer among the sources, lowest position first, and groups them by event loop.
-func (r *Reader) planGroups(phases phaseRange) (groups []*group) {
+func (r *Reader) planGroups(phases phaseRange) []*group {
 	slices.SortFunc(r.sources, compareSources)
 	freeBytes, truncatedCount := r.BufferBytes, 0
 	for _, s := range r.sources {
@@ -63,7 +89,7 @@ func (r *Reader) planGroups(phases phaseRange) (groups []*group) {
 			truncatedCount++
 		}
 	}
-	openGroups := map[[2]uint64]*group{}
+	list := groupList{openGroups: map[groupKey]*group{}}
 	for index, s := range r.sources {
 		// Each of the two kinds of source has half of the buffer, and a source holds up to two pages.
 		pageBytes := min(r.BufferBytes/(4*len(r.sources)), maxPollPageBytes)
@@ -75,24 +101,16 @@ func (r *Reader) planGroups(phases phaseRange) (groups []*group) {
 		}
 		pageBytes = max(min(pageBytes, freeBytes), 0)
 		freeBytes -= pageBytes
-		loop := r.identifyLoop(s.partitionID)
-		g := openGroups[loop]
-		if g == nil || len(g.queries) == api.MaxChangeQueries || g.byteCount+pageBytes > api.MaxChangeBytes {
-			g = &group{}
-			groups, openGroups[loop] = append(groups, g), g
+		route := r.Router.GetRoute(s.partitionID)
+		key := groupKey{leaderID: route.LeaderId, loopIndex: s.partitionID % max(r.loopCountsByNodeID[route.LeaderId], 1)}
+		if route.LeaderId == 0 {
+			key.voters = fmt.Sprint(route.Partition.GetVoters())
 		}
-		g.sources, g.byteCount = append(g.sources, s), g.byteCount+pageBytes
-		g.queries = append(g.queries, &api.ChangeQuery{
+		list.addQuery(key, s, route, &api.ChangeQuery{
 			PartitionId: s.partitionID, Start: s.start, End: s.end, Position: s.next.Encode(), MaxBytes: uint32(pageBytes), RequiresProgress: index == 0,
 		})
 	}
-	return groups
-}
-
-// identifyLoop returns the node and the event loop that probably lead a partition.
-func (r *Reader) identifyLoop(partitionID uint64) [2]uint64 {
-	leaderID := r.Router.GetRoute(partitionID).GetLeaderId()
-	return [2]uint64{leaderID, partitionID % max(r.loopCountsByNodeID[leaderID], 1)}
+	return list.groups
 }
 
 // startGroup addresses the first partition, whose leader the router finds.
@@ -112,13 +130,24 @@ func (r *Reader) handleCall(ctx context.Context, batch *router.Batch, call *rout
 		return changes.ErrMalformed
 	}
 	r.maxClock = max(r.maxClock, result.MaxClock)
-	r.loopCountsByNodeID[r.Router.GetRoute(call.Request.PartitionId).GetLeaderId()] = uint64(result.LoopCount)
+	r.loopCountsByNodeID[call.GetNodeID()] = uint64(result.LoopCount)
+	// The addressed partition is never among these, so each repeated group is smaller.
+	misrouted := groupList{openGroups: map[groupKey]*group{}}
 	for index, page := range result.Pages {
+		s := g.sources[index]
 		if page.Status == api.ChangePageStatus_CHANGE_PAGE_STATUS_NOT_LEADER {
-			r.startGroup(batch, &group{sources: g.sources[index : index+1], queries: g.queries[index : index+1]})
-		} else if err := g.sources[index].addPage(page); err != nil {
+			route := r.Router.GetRoute(s.partitionID)
+			key := groupKey{route.LeaderId, s.partitionID % max(uint64(result.LoopCount), 1), fmt.Sprint(route.Partition.GetVoters())}
+			misrouted.addQuery(key, s, route, g.queries[index])
+			continue
+		}
+		r.Router.ConfirmLeader(g.routes[index], call.GetNodeID())
+		if err := s.addPage(page); err != nil {
 			return err
 		}
+	}
+	for _, repeated := range misrouted.groups {
+		r.startGroup(batch, repeated)
 	}
 	return nil
 }

@@ -30,6 +30,20 @@ func (r *Router) handleRedirect(nodeID, partitionID uint64) {
 	r.startWatchLocked(nodeID)
 }
 
+// GetNodeID returns the node that has answered a completed call.
+func (c *Call) GetNodeID() uint64 { return c.nodeID }
+
+// ConfirmLeader caches nodeID, which has served the partition of route within a call to another
+// partition. It does nothing if route, a result of GetRoute, has been replaced since.
+func (r *Router) ConfirmLeader(route *api.Route, nodeID uint64) {
+	if route.LeaderId == nodeID {
+		return
+	}
+	if p := r.cache.findPartition(route.Partition.GetId()); p != nil {
+		r.cache.confirmLeader(p, route, nodeID)
+	}
+}
+
 // Preload fetches all routes, and asks every node for its leaders, which opens the
 // connections. After an error, the cache keeps what the other nodes reported.
 func (r *Router) Preload(ctx context.Context) error {

@@ -61,3 +61,37 @@ func TestFeedStaggersPollsOfManyPartitions(t *testing.T) {
 		})
 	}
 }
+
+// A new reader knows few leaders, and a drain outdates a third of them.
+func TestFeedReaderFindsLeadersInGroups(t *testing.T) {
+	t.Parallel()
+	const partitionCount, maxRequestCount = 600, 30
+	config := sim.NewScriptConfig()
+	config.LoopCount = 2
+	for index := range partitionCount {
+		config.SplitKeys = append(config.SplitKeys, fmt.Sprintf("y%04d", index))
+	}
+	sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
+		createFeed(s, client.FeedConfig{})
+		requestCount := 0
+		s.Network.AddFilter(false, func(p *sim.Packet) bool {
+			if request, _ := p.Message.(*api.Request); request.GetReadChanges() != nil {
+				requestCount++
+			}
+			return false
+		})
+		reader := s.Control.ConnectClient(s.GetClientConfig())
+		requireGroupedRead := func(name string) {
+			requestCount = 0
+			for _, err := range reader.ReadFeed(s.NewContext(), "all", client.FeedOptions{Until: s.Control.GetWallTime() - int64(time.Second)}) {
+				s.RequireSuccess(name, err)
+			}
+			s.Require(requestCount > 0 && requestCount <= maxRequestCount, "%s took %d requests, expected 1 to %d", name, requestCount, maxRequestCount)
+		}
+		s.SleepFor(2 * time.Second)
+		requireGroupedRead("the first read")
+		s.RequireSuccess("drain", s.Control.ConnectAdmin().Drain(s.NewContext(), 1))
+		requireGroupedRead("the read after a drain")
+		s.RequireSuccess("undrain", s.Control.ConnectAdmin().Undrain(s.NewContext(), 1))
+	})
+}
