@@ -3113,13 +3113,15 @@ func (x *Outcome) GetPassedKeys() [][]byte {
 // With snapshot_id 0 the read is linearizable; otherwise it returns the rows as
 // of timestamp, after it has durably advanced the partition's clock to that.
 type Read struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Range         *RangeRead             `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
-	SnapshotId    uint64                 `protobuf:"fixed64,3,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	Timestamp     int64                  `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Keys       [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Range      *RangeRead             `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	SnapshotId uint64                 `protobuf:"fixed64,3,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	Timestamp  int64                  `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// A follower answers if it has all versions of this named snapshot, so a result does not identify the leader.
+	AllowsFollower bool `protobuf:"varint,680,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -3178,6 +3180,13 @@ func (x *Read) GetTimestamp() int64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *Read) GetAllowsFollower() bool {
+	if x != nil {
+		return x.AllowsFollower
+	}
+	return false
 }
 
 // Resets the idle time of open transactions on the partition. Only clients of format version 3 send it.
@@ -4276,13 +4285,14 @@ const file_client_proto_rawDesc = "" +
 	"lossCounts\x12+\n" +
 	"\x11other_failed_keys\x18\xbc\x05 \x03(\fR\x0fotherFailedKeys\x12 \n" +
 	"\vpassed_keys\x18\xbd\x05 \x03(\fR\n" +
-	"passedKeys\"\x85\x01\n" +
+	"passedKeys\"\xaf\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x05range\x12\x1f\n" +
 	"\vsnapshot_id\x18\x03 \x01(\x06R\n" +
 	"snapshotId\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\"^\n" +
+	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\x12(\n" +
+	"\x0fallows_follower\x18\xa8\x05 \x01(\bR\x0eallowsFollower\"^\n" +
 	"\tKeepAlive\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12(\n" +
 	"\x04span\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x04span\"E\n" +

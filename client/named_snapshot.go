@@ -94,7 +94,7 @@ func (c *Client) DeleteNamedSnapshot(ctx context.Context, name string) error {
 
 // OpenNamedSnapshot returns a view of [start, end) in a named snapshot. It waits until the snapshot's time.
 // The view holds no resource, and its Close and Renew do not affect the named snapshot.
-func (c *Client) OpenNamedSnapshot(ctx context.Context, name string, start, end []byte) (*Snapshot, error) {
+func (c *Client) OpenNamedSnapshot(ctx context.Context, name string, start, end []byte, options ...TxnOption) (*Snapshot, error) {
 	if err := cmp.Or(api.ValidateSnapshotName(name), api.ValidateRange(start, end)); err != nil {
 		return nil, convertValidationError(err)
 	}
@@ -104,6 +104,9 @@ func (c *Client) OpenNamedSnapshot(ctx context.Context, name string, start, end 
 	}
 	s := c.newSnapshot(named.Id, bytes.Clone(start), bytes.Clone(end), 0)
 	s.view.timestamp = named.Timestamp
+	if c.applyOptions(options).readsFollowers {
+		s.view.followers = c.router.NewFollowerReads()
+	}
 	return s, nil
 }
 

@@ -6,9 +6,9 @@ import "time"
 type TxnOption func(*txnSettings)
 
 type txnSettings struct {
-	timeout                     time.Duration
-	canRebuild, expiresWhenIdle bool
-	renewsSnapshot              bool
+	timeout                        time.Duration
+	canRebuild, expiresWhenIdle    bool
+	renewsSnapshot, readsFollowers bool
 }
 
 // WithTimeout overrides Config.TransactionTimeout.
@@ -31,6 +31,11 @@ func WithoutIdleExpiry() TxnOption {
 // WithRenewal has the effect of Config.RenewSnapshots. A transaction ignores it.
 func WithRenewal() TxnOption {
 	return func(settings *txnSettings) { settings.renewsSnapshot = true }
+}
+
+// WithFollowerReads makes OpenNamedSnapshot read from followers where they have the rows. Other calls ignore it.
+func WithFollowerReads() TxnOption {
+	return func(settings *txnSettings) { settings.readsFollowers = true }
 }
 
 func (c *Client) applyOptions(options []TxnOption) txnSettings {

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // maxBatchPageRows keeps the time for which a page of batch work delays other calls below a millisecond.
@@ -50,6 +51,8 @@ func yieldPages(bounds *api.RangeRead, yield func(Row, error) bool, readPage fun
 type readView struct {
 	snapshotID uint64
 	timestamp  int64
+	// followers is nil if only leaders serve the reads.
+	followers *router.FollowerReads
 }
 
 // Get returns the latest committed value of key. It is linearizable, and takes
@@ -140,10 +143,17 @@ func (c *Client) readPartitionPage(ctx context.Context, view readView, bounds *a
 
 // executeRead sends the Read that newRead builds to the partition of key.
 func (c *Client) executeRead(ctx context.Context, view readView, key []byte, newRead func(span *api.Descriptor) *api.Read) (*api.ReadResult, error) {
-	response, err := c.router.CallByKey(ctx, key, func(span *api.Descriptor) *api.Request {
+	newRequest := func(span *api.Descriptor) *api.Request {
 		read := newRead(span)
 		read.SnapshotId, read.Timestamp = view.snapshotID, view.timestamp
 		return &api.Request{Body: &api.Request_Read{Read: read}}
-	})
+	}
+	// The permits that pace batch work are the leaders'.
+	if view.followers != nil && api.GetPriority(ctx) != api.PriorityBatch {
+		if result := view.followers.TryRead(ctx, key, newRequest); result != nil {
+			return result, nil
+		}
+	}
+	response, err := c.router.CallByKey(ctx, key, newRequest)
 	return response.GetResult(), convertResponseError(err)
 }

@@ -119,7 +119,11 @@ func (r *ledgerRun) runSnapshots(workerIndex int) error {
 // scanSnapshot records the accounts of a snapshot, or compares them with the recorded ones.
 func (r *ledgerRun) scanSnapshot(name string) error {
 	start, end := []byte("account/"), []byte("account0")
-	snapshot, err := r.store.OpenNamedSnapshot(r.ctx, name, start, end)
+	var options []client.TxnOption
+	if rand.IntN(2) == 0 {
+		options = append(options, client.WithFollowerReads())
+	}
+	snapshot, err := r.store.OpenNamedSnapshot(r.ctx, name, start, end, options...)
 	if err != nil {
 		return err
 	}

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -89,4 +91,33 @@ func TestNamedSnapshotIsOpenedAtItsTime(t *testing.T) {
 	value, _, err := snapshot.Get(ctx, []byte("alice"))
 	c.requireSuccess(err)
 	require.Equal(t, "1", string(value))
+}
+
+func TestProcessesReadNamedSnapshotFromFollowers(t *testing.T) {
+	c := startCluster(t)
+	const processCount, rowCount = 4, 8
+	var expected strings.Builder
+	for index := range rowCount {
+		key, value := fmt.Sprintf("%c%d", "az"[2*index/rowCount], index), strings.Repeat(strconv.Itoa(index), 200<<10)
+		c.requireSuccess(c.store.Put(c.ctx, []byte(key), []byte(value)))
+		fmt.Fprintf(&expected, "%s\t%s\n", key, value)
+	}
+	c.runCommand("snapshot", "create", "day")
+	c.requireSuccess(c.store.Apply(c.ctx, client.Delete([]byte("a0")), client.Put([]byte("z7"), nil), client.Put([]byte("z8"), nil)))
+	countReads := func(nodeID uint64) uint64 { return c.getNodeStatus(nodeID).Counters["snapshot_reads"] }
+	previousCount := countReads(2) + countReads(3)
+
+	var processes errgroup.Group
+	for range processCount {
+		processes.Go(func() error {
+			output, err := c.newCommand("scan", "", "", "--snapshot", "day", "--from-followers").Output()
+			if err == nil && string(output) != expected.String() {
+				err = fmt.Errorf("the scan printed %d bytes that differ from the expected %d", len(output), expected.Len())
+			}
+			return err
+		})
+	}
+	c.requireSuccess(processes.Wait())
+	require.Greater(t, countReads(2)+countReads(3), previousCount)
+	c.requireCommandFailure("needs --snapshot", "scan", "", "", "--from-followers")
 }

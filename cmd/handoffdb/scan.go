@@ -15,7 +15,7 @@ import (
 
 func init() {
 	var limit uint64
-	var isReversed bool
+	var isReversed, readsFollowers bool
 	var snapshotName string
 	command := &cobra.Command{
 		Use:   "scan START END",
@@ -29,10 +29,17 @@ locks. An empty END is the end of the key space.`,
 			if err != nil {
 				return err
 			}
+			var options []client.TxnOption
+			if readsFollowers {
+				if !command.Flags().Changed("snapshot") {
+					return errors.New("--from-followers needs --snapshot")
+				}
+				options = append(options, client.WithFollowerReads())
+			}
 			printer := rowPrinter{output: bufio.NewWriter(command.OutOrStdout())}
 			err = runConnected(command, client.Connect, func(ctx context.Context, database *client.Client) error {
 				if command.Flags().Changed("snapshot") {
-					snapshot, err := database.OpenNamedSnapshot(ctx, snapshotName, start, end)
+					snapshot, err := database.OpenNamedSnapshot(ctx, snapshotName, start, end, options...)
 					if err != nil {
 						return err
 					}
@@ -52,6 +59,7 @@ locks. An empty END is the end of the key space.`,
 	command.Flags().Uint64Var(&limit, "limit", 0, "maximum row count; 0 is unlimited")
 	command.Flags().BoolVar(&isReversed, "reverse", false, "list the rows in descending order, from the last one before END")
 	command.Flags().StringVar(&snapshotName, "snapshot", "", "read the named snapshot `NAME`, and wait until its time")
+	command.Flags().BoolVar(&readsFollowers, "from-followers", false, "with --snapshot, read from followers where they have the rows")
 	addRequestCommand(addKeyFormatFlag(command))
 }
 

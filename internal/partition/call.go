@@ -194,6 +194,10 @@ func (r *replica) handleCall(c *call) {
 	if r.worker.resources.CutGroups.HandleCall(c) {
 		return
 	}
+	if r.leader == nil && c.request.GetRead().GetAllowsFollower() && !r.worker.resources.IsMemoryFull() {
+		r.startFollowerRead(c)
+		return
+	}
 	c.replica, c.byteCount = r, estimateRequestMemory(c.request)
 	r.worker.resources.AddMemoryBytes(c.byteCount)
 	r.calls.Add(c)

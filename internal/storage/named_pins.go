@@ -12,6 +12,13 @@ func (h *History) GetNamedPin(snapshotID uint64) *api.NamedSnapshot {
 	return h.state.NamedPins.FindByID(snapshotID)
 }
 
+// HasFinalVersions reports whether read belongs to a pinned named snapshot, and no later entry can change its
+// result. That follows from the applied entries alone, so any replica may then execute it.
+func (p *Partition) HasFinalVersions(read *api.Read) bool {
+	pin := p.History.GetNamedPin(read.SnapshotId)
+	return pin != nil && pin.Timestamp == read.Timestamp && p.GetResolvedTimestamp() >= read.Timestamp && !p.State.Restore.GetIsFenced()
+}
+
 // FindReclaimablePin returns the oldest named pin that causes undo records and that a full disk may end, or nil.
 func (h *History) FindReclaimablePin() (oldest *api.NamedSnapshot) {
 	for _, pin := range h.state.NamedPins.GetSnapshots() {

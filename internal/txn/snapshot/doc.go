@@ -30,5 +30,5 @@
 // package snapshotcatalog. A partition adds it only if its clock has not passed that timestamp, or if an ordinary pin with the
 // same ID retains the versions. Undo records begin when the clock passes it, so a future snapshot needs no cut. A read waits
 // until the leader's wall time has reached it, and then proceeds like any other. A restore or a loss of data drops the pin,
-// and so does a full disk unless the snapshot was created to survive one.
+// and so does a full disk unless the snapshot was created to survive one. Followers can serve it too; see storage.Partition.HasFinalVersions.
 package snapshot

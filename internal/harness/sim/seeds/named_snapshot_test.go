@@ -26,6 +26,7 @@ var plantedNamedSnapshotBugs = []plantedBug{
 	{"a trim that ignores named pins", "storage/named_pins.go", []replacement{{"return min(h.state.Pins[0].Timestamp, h.getLowestNamedTimestamp())", "return h.state.Pins[0].Timestamp"}}},
 	{"named pins from an older catalog", "storage/named_pins.go", []replacement{{"catalog.Version <= h.state.NamedPins.GetVersion()", "false"}}},
 	{"a named pin without undo records", "storage/history.go", []replacement{{" || h.state.Clock > h.getLowestNamedTimestamp()", ""}}},
+	{"a follower read before the last outcome", "storage/named_pins.go", []replacement{{"p.GetResolvedTimestamp() >= read.Timestamp", "p.State.Clock >= read.Timestamp"}}},
 	{"a child without named pins", "storage/apply.go", []replacement{{"state.NamedPins = p.State.NamedPins", ""}}},
 }
 
@@ -93,7 +94,11 @@ func (r *namedSnapshotRun) createSnapshots(workerIndex int) error {
 
 // scanSnapshot records the rows of a snapshot, or compares them with the recorded ones.
 func (r *namedSnapshotRun) scanSnapshot(name string) error {
-	snapshot, err := r.store.OpenNamedSnapshot(r.host.Ctx, name, nil, nil)
+	var options []client.TxnOption
+	if r.DrawBool(0.5) {
+		options = append(options, client.WithFollowerReads())
+	}
+	snapshot, err := r.store.OpenNamedSnapshot(r.host.Ctx, name, nil, nil, options...)
 	if err != nil {
 		return err
 	}

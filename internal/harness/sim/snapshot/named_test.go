@@ -16,8 +16,8 @@ func createNamedSnapshot(s *sim.Script, config client.NamedSnapshotConfig) {
 	s.RequireSuccess("create the snapshot "+config.Name, err)
 }
 
-func openNamedSnapshot(s *sim.Script, name string) *client.Snapshot {
-	snapshot, err := s.Store.OpenNamedSnapshot(s.NewContext(), name, nil, nil)
+func openNamedSnapshot(s *sim.Script, name string, options ...client.TxnOption) *client.Snapshot {
+	snapshot, err := s.Store.OpenNamedSnapshot(s.NewContext(), name, nil, nil, options...)
 	s.RequireSuccess("open the snapshot "+name, err)
 	return snapshot
 }
@@ -126,5 +126,37 @@ func TestFastClockDoesNotBlockCatalogsAfterLossOfMetadata(t *testing.T) {
 		for _, err := range s.Store.ReadFeed(s.NewContext(), "later", client.FeedOptions{Until: s.Control.GetWallTime() + int64(time.Second)}) {
 			s.RequireSuccess("read the later feed", err)
 		}
+	})
+}
+
+func TestFollowerServesNamedSnapshotOnlyWithAllItsCommits(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 5, func(s *sim.Script) {
+		const readCount = 20
+		s.TransferLeader(1, 1)
+		s.PutValue(sim.FirstKey, "early")
+		createNamedSnapshot(s, client.NamedSnapshotConfig{Name: "day", At: time.Unix(0, s.Control.GetWallTime()).Add(3 * time.Second)})
+		s.SleepFor(time.Second)
+		defer s.Network.RemoveFilter(s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+			return p.InvolvesEndpoint(3) && message.GetPing() == nil
+		}))
+		s.PutValue(sim.FirstKey, "closing")
+		snapshot := openNamedSnapshot(s, "day", client.WithFollowerReads())
+		readRepeatedly := func() {
+			for range readCount {
+				s.RequireValue(snapshot, sim.FirstKey, "closing")
+			}
+		}
+		readRepeatedly()
+		s.PutValue(sim.FirstKey, "late")
+		readRepeatedly()
+		currentCount, staleCount := s.GetMetric(2, "snapshot_reads"), s.GetMetric(3, "snapshot_reads")
+		s.Require(currentCount > 0 && staleCount == 0, "the current follower served %d reads and the stale one %d", currentCount, staleCount)
+
+		s.Network.AddFilter(false, func(p *sim.Packet) bool {
+			request, _ := p.Message.(*api.Request)
+			return request.GetRead().GetAllowsFollower()
+		})
+		s.RequireMaxDuration("read beside two silent followers", 3*time.Second, readRepeatedly)
 	})
 }
