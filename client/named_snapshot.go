@@ -29,7 +29,7 @@ type NamedSnapshotConfig struct {
 	// At.UnixNano(). With the zero value it is taken now, with the guarantees of OpenSnapshot.
 	At time.Time
 	// SurvivesFullDisk keeps the snapshot even if writes then fail with ErrDiskFull until its deletion. By default a
-	// partition that refuses writes for lack of space ends the snapshot, and its reads fail with ErrSnapshotExpired.
+	// partition that has refused writes for lack of space for a minute ends the snapshot.
 	SurvivesFullDisk bool
 }
 

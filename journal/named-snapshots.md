@@ -25,7 +25,8 @@ No expiry bounds the space anyway: the undo records of one day at 100,000 paymen
 
 | Option | Decision |
 |---|---|
-| A partition that refuses writes for lack of space drops its oldest named pin | Chosen. It needs no clock and no threshold, and also covers pins that the catalog has lost. It ends a snapshot even if something else has filled the disks, so `--survive-full-disk` opts out |
+| A partition that refuses writes for lack of space drops its oldest named pin | Chosen. It needs no wall clock, and also covers pins that the catalog has lost. It ends a snapshot even if something else has filled the disks, so `--survive-full-disk` opts out |
+| The same at the first refusal | Built first. It ended snapshots in 10 of 300 seeds, whose disks were full for seconds. The shortage must now last a minute |
 | Only an alert | Not enough by itself, since payments would still stop until someone acts. `SnapshotIsOld` comes first, after a day |
 | A byte budget per partition | Rejected. It would end snapshots on disks with room, and 30,000 budgets add up to no bound |
 

@@ -44,7 +44,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 the commits whose timestamp is not later, and the command may be repeated.
 
 From its time until "snapshot delete", every write also stores the row that it replaces.
-A partition that refuses writes for lack of disk space ends the snapshot.`,
+A partition that has refused writes for lack of disk space for a minute ends the snapshot.`,
 		Example: `  handoffdb snapshot create --cluster D day-2030-01-31 --at 2030-02-01T00:00:00Z`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -1,12 +1,17 @@
 package snapshot
 
 import (
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
+
+// minShortageDuration spares the named snapshots a shortage that flushes, compactions or the trims of logs end.
+const minShortageDuration = time.Minute
 
 func (s *Service) handleSyncSnapshots(call service.Call, catalog *api.SnapshotCatalog) {
 	if s.leader.RejectIfInactive(call, s.Cluster, format.NamedSnapshots, "named snapshots") || s.leader.RejectIfSplit(call) {
@@ -20,14 +25,19 @@ func (s *Service) handleSyncSnapshots(call service.Call, catalog *api.SnapshotCa
 	})
 }
 
-// Tick implements service.Service. While the partition refuses writes for lack of space, it drops one named pin
-// after the trim of the previous one, so that a forgotten snapshot cannot stop the writes for good.
+// Tick implements service.Service. Once the partition has refused writes for lack of space for minShortageDuration,
+// it drops one named pin after the trim of the previous one, so that a forgotten snapshot cannot stop the writes for good.
 func (s *Service) Tick(isSweepDue bool) (isBusy bool) {
-	partition := s.leader.Partition
-	if !isSweepDue || s.isDroppingPin || len(partition.State.UndoCursor) > 0 {
+	if !isSweepDue {
 		return false
 	}
-	if pin := partition.History.FindReclaimablePin(); pin != nil && s.IsDiskFull() {
+	partition, now := s.leader.Partition, s.leader.Loop.Now()
+	switch pin := partition.History.FindReclaimablePin(); {
+	case pin == nil || !s.IsDiskFull():
+		s.pinDropTime = 0
+	case s.pinDropTime == 0:
+		s.pinDropTime = now + minShortageDuration
+	case now >= s.pinDropTime && !s.isDroppingPin && len(partition.State.UndoCursor) == 0:
 		s.isDroppingPin = true
 		s.leader.Propose(&logpb.Command{Body: &logpb.Command_DropNamedPin{DropNamedPin: pin.Id}}, func(storage.Effects) {
 			s.isDroppingPin = false

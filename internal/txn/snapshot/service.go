@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
@@ -56,8 +58,10 @@ type Service struct {
 
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount int
-	isDroppingPin   bool
-	clockSurvey     clockSurvey
+	// pinDropTime is when the current shortage of disk space begins to end named pins, or 0.
+	pinDropTime   time.Duration
+	isDroppingPin bool
+	clockSurvey   clockSurvey
 }
 
 // NewService returns the Service of leader.

@@ -30,18 +30,23 @@ func requireExpiredRead(s *sim.Script, snapshot *client.Snapshot, key []byte) {
 func TestFullDisksEndOnlyUnprotectedNamedSnapshots(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 3, func(s *sim.Script) {
-		const shortageDuration = 2 * time.Minute
+		// An idle leader checks once a minute.
+		const shortageDuration = 3*time.Minute + 10*time.Second
 		s.PutValue(sim.FirstKey, "1")
 		createNamedSnapshot(s, client.NamedSnapshotConfig{Name: "forgotten"})
 		s.PutValue(sim.FirstKey, "2")
 		createNamedSnapshot(s, client.NamedSnapshotConfig{Name: "protected", SurvivesFullDisk: true})
 		s.PutValue(sim.FirstKey, "3")
 		createNamedSnapshot(s, client.NamedSnapshotConfig{Name: "later"})
-		futureTime := time.Unix(0, s.Control.GetWallTime()).Add(3 * shortageDuration)
+		futureTime := time.Unix(0, s.Control.GetWallTime()).Add(2*shortageDuration + time.Minute)
 		createNamedSnapshot(s, client.NamedSnapshotConfig{Name: "future", At: futureTime})
 		s.PutValue(sim.FirstKey, "4")
 
-		s.SetDisksFull(true, true, 1)
+		s.SetDisksFull(true, true, 1, 2, 3)
+		s.SleepFor(5 * time.Second)
+		s.RequireValue(s.Store, sim.FirstKey, "4")
+		s.SleepFor(5 * time.Second)
+		s.SetDisksFull(false, true, 2, 3)
 		s.SleepFor(shortageDuration)
 		s.RequireValue(openNamedSnapshot(s, "forgotten"), sim.FirstKey, "1")
 
@@ -52,7 +57,7 @@ func TestFullDisksEndOnlyUnprotectedNamedSnapshots(t *testing.T) {
 		s.RequireValue(openNamedSnapshot(s, "protected"), sim.FirstKey, "2")
 
 		s.SetDisksFull(false, true, 1, 2, 3)
-		s.SleepFor(shortageDuration + 10*time.Second)
+		s.SleepFor(time.Minute)
 		s.PutValue(sim.FirstKey, "5")
 		s.RequireValue(openNamedSnapshot(s, "future"), sim.FirstKey, "4")
 		requireExpiredRead(s, openNamedSnapshot(s, "forgotten"), sim.FirstKey)
