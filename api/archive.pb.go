@@ -807,6 +807,7 @@ type BackupTaskSpec struct {
 	//	*BackupTaskSpec_Base
 	//	*BackupTaskSpec_PruneBefore
 	//	*BackupTaskSpec_Restore
+	//	*BackupTaskSpec_Generation
 	Kind          isBackupTaskSpec_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -901,6 +902,15 @@ func (x *BackupTaskSpec) GetRestore() *ArchiveRestoreTask {
 	return nil
 }
 
+func (x *BackupTaskSpec) GetGeneration() *ArchiveGeneration {
+	if x != nil {
+		if x, ok := x.Kind.(*BackupTaskSpec_Generation); ok {
+			return x.Generation
+		}
+	}
+	return nil
+}
+
 type isBackupTaskSpec_Kind interface {
 	isBackupTaskSpec_Kind()
 }
@@ -927,6 +937,11 @@ type BackupTaskSpec_Restore struct {
 	Restore *ArchiveRestoreTask `protobuf:"bytes,6,opt,name=restore,proto3,oneof"`
 }
 
+type BackupTaskSpec_Generation struct {
+	// Writes the object that precedes all others of a generation.
+	Generation *ArchiveGeneration `protobuf:"bytes,7,opt,name=generation,proto3,oneof"`
+}
+
 func (*BackupTaskSpec_Probe) isBackupTaskSpec_Kind() {}
 
 func (*BackupTaskSpec_Log) isBackupTaskSpec_Kind() {}
@@ -936,6 +951,8 @@ func (*BackupTaskSpec_Base) isBackupTaskSpec_Kind() {}
 func (*BackupTaskSpec_PruneBefore) isBackupTaskSpec_Kind() {}
 
 func (*BackupTaskSpec_Restore) isBackupTaskSpec_Kind() {}
+
+func (*BackupTaskSpec_Generation) isBackupTaskSpec_Kind() {}
 
 // Archives the changes of a shard above timestamp, without end.
 type ArchiveLogTask struct {
@@ -1549,14 +1566,17 @@ const file_archive_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x19.handoffdb.BackupTaskSpecR\x04spec\x12\x1f\n" +
 	"\vis_canceled\x18\x03 \x01(\bR\n" +
 	"isCanceled\x12#\n" +
-	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xa9\x02\n" +
+	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xe9\x02\n" +
 	"\x0eBackupTaskSpec\x126\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.handoffdb.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x05probe\x18\x02 \x01(\bH\x00R\x05probe\x12-\n" +
 	"\x03log\x18\x03 \x01(\v2\x19.handoffdb.ArchiveLogTaskH\x00R\x03log\x120\n" +
 	"\x04base\x18\x04 \x01(\v2\x1a.handoffdb.ArchiveBaseTaskH\x00R\x04base\x12#\n" +
 	"\fprune_before\x18\x05 \x01(\x03H\x00R\vpruneBefore\x129\n" +
-	"\arestore\x18\x06 \x01(\v2\x1d.handoffdb.ArchiveRestoreTaskH\x00R\arestoreB\x06\n" +
+	"\arestore\x18\x06 \x01(\v2\x1d.handoffdb.ArchiveRestoreTaskH\x00R\arestore\x12>\n" +
+	"\n" +
+	"generation\x18\a \x01(\v2\x1c.handoffdb.ArchiveGenerationH\x00R\n" +
+	"generationB\x06\n" +
 	"\x04kind\"\x82\x01\n" +
 	"\x0eArchiveLogTask\x12<\n" +
 	"\n" +
@@ -1666,22 +1686,23 @@ var file_archive_proto_depIdxs = []int32{
 	12, // 9: handoffdb.BackupTaskSpec.log:type_name -> handoffdb.ArchiveLogTask
 	13, // 10: handoffdb.BackupTaskSpec.base:type_name -> handoffdb.ArchiveBaseTask
 	14, // 11: handoffdb.BackupTaskSpec.restore:type_name -> handoffdb.ArchiveRestoreTask
-	3,  // 12: handoffdb.ArchiveLogTask.generation:type_name -> handoffdb.ArchiveGeneration
-	3,  // 13: handoffdb.ArchiveBaseTask.generation:type_name -> handoffdb.ArchiveGeneration
-	5,  // 14: handoffdb.ArchiveBaseTask.copy:type_name -> handoffdb.BaseCopy
-	15, // 15: handoffdb.ArchiveRestoreTask.spans:type_name -> handoffdb.LogSpan
-	16, // 16: handoffdb.ArchiveRestoreTask.step:type_name -> handoffdb.RestoreStep
-	0,  // 17: handoffdb.RestoreStep.action:type_name -> handoffdb.RestoreAction
-	17, // 18: handoffdb.RestoreStep.range_copy:type_name -> handoffdb.RangeCopy
-	1,  // 19: handoffdb.BackupTaskState.phase:type_name -> handoffdb.BackupTaskPhase
-	9,  // 20: handoffdb.BackupTaskState.log:type_name -> handoffdb.ShardProgress
-	5,  // 21: handoffdb.BackupTaskState.base:type_name -> handoffdb.BaseCopy
-	19, // 22: handoffdb.BackupTaskState.restore:type_name -> handoffdb.RestoreTotals
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 12: handoffdb.BackupTaskSpec.generation:type_name -> handoffdb.ArchiveGeneration
+	3,  // 13: handoffdb.ArchiveLogTask.generation:type_name -> handoffdb.ArchiveGeneration
+	3,  // 14: handoffdb.ArchiveBaseTask.generation:type_name -> handoffdb.ArchiveGeneration
+	5,  // 15: handoffdb.ArchiveBaseTask.copy:type_name -> handoffdb.BaseCopy
+	15, // 16: handoffdb.ArchiveRestoreTask.spans:type_name -> handoffdb.LogSpan
+	16, // 17: handoffdb.ArchiveRestoreTask.step:type_name -> handoffdb.RestoreStep
+	0,  // 18: handoffdb.RestoreStep.action:type_name -> handoffdb.RestoreAction
+	17, // 19: handoffdb.RestoreStep.range_copy:type_name -> handoffdb.RangeCopy
+	1,  // 20: handoffdb.BackupTaskState.phase:type_name -> handoffdb.BackupTaskPhase
+	9,  // 21: handoffdb.BackupTaskState.log:type_name -> handoffdb.ShardProgress
+	5,  // 22: handoffdb.BackupTaskState.base:type_name -> handoffdb.BaseCopy
+	19, // 23: handoffdb.BackupTaskState.restore:type_name -> handoffdb.RestoreTotals
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1696,6 +1717,7 @@ func file_archive_proto_init() {
 		(*BackupTaskSpec_Base)(nil),
 		(*BackupTaskSpec_PruneBefore)(nil),
 		(*BackupTaskSpec_Restore)(nil),
+		(*BackupTaskSpec_Generation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
+	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
 )
 
 func TestRepeatedArchiveStartMakesEarlierCommitsRestorable(t *testing.T) {
@@ -22,6 +24,8 @@ func TestRepeatedArchiveStartMakesEarlierCommitsRestorable(t *testing.T) {
 		"emptied":            {lostPattern: "*"},
 		"emptied, other key": {lostPattern: "*", addsKey: true},
 		"lost manifests":     {lostPattern: "*/manifests"},
+		"lost pieces":        {lostPattern: "*/base/0"},
+		"lost generation":    {lostPattern: "*/generation"},
 		"lost changes":       {lostPattern: "*/log/0/*"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,4 +79,33 @@ func TestArchiveStopsBeforeFirstObjectOfGeneration(t *testing.T) {
 	c.requireSuccess(controller.StartBase(c.ctx))
 	c.requireSuccess(controller.Stop(c.ctx, true))
 	c.requireLatestRestore(destination)
+}
+
+// S3 servers serialize the writes to one name, so shared names would make the start slower with each node.
+func TestArchiveWritesGenerationObjectOnce(t *testing.T) {
+	c, destination := startCluster(t), t.TempDir()
+	c.runArchiveCommand("start", destination)
+	require.Len(t, listFiles(t, destination, "probes/*"), 3)
+	getWriteTime := func(path string) time.Time {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		return info.ModTime()
+	}
+	generationPath := listFiles(t, destination, "*/generation")[0]
+	writeTime := getWriteTime(generationPath)
+	// The tasks of this node, and the Coordinator, start again on others.
+	c.requireSuccess(c.Kill(c.locatePartition(api.MetadataPartitionID).LeaderId))
+	c.waitUntilArchived(time.Now())
+	require.Equal(t, writeTime, getWriteTime(generationPath))
+}
+
+func TestSplitKeysOfBackupAndArchiveAreThoseOfSource(t *testing.T) {
+	c, destination, directory := startClusterOfSize(t, 1), t.TempDir(), t.TempDir()
+	c.runArchiveCommand("start", destination)
+	c.runCommand("backup", "create", directory)
+	for _, path := range []string{destination, directory} {
+		keys, err := splitkeys.ReadFile(c.writeInputFile("keys", c.runCommand("backup", "split-keys", path)))
+		require.NoError(t, err)
+		require.Equal(t, []string{"a/02500", "l", "z", "z/02500"}, keys)
+	}
 }

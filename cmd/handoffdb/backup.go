@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup"
+	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
 )
 
 type backupAction func(context.Context, backup.Options) (backup.Summary, error)
@@ -24,7 +25,7 @@ func init() {
 		newBackupCommand("create DIRECTORY", "Created", &backup.Options{}, createBackup, "Write a consistent copy of all rows to an empty directory",
 			"It takes no locks, and includes every commit acknowledged before it began."),
 		newArchiveCommand(), newKeygenCommand(), newRestoreCommand(), newRestoreStatusCommand(), newAbandonCommand(),
-		newVerifyBackupCommand(),
+		newVerifyBackupCommand(), newBackupSplitKeysCommand(),
 	)
 	rootCommand.AddCommand(command)
 }
@@ -99,6 +100,26 @@ func newVerifyBackupCommand() *cobra.Command {
 	options := &backup.Options{}
 	return addArchiveReadFlags(newBackupCommand("verify DEST", "Verified", options, backup.Verify,
 		"Check that a backup or an archive is complete and undamaged", "It needs no cluster."), options)
+}
+
+func newBackupSplitKeysCommand() *cobra.Command {
+	options := &backup.Options{Progress: &backup.Progress{}}
+	command := &cobra.Command{
+		Use:   "split-keys DEST",
+		Short: "Print the split keys of a backup or an archive, for --split-keys-file",
+		Long:  "Print the split keys of a backup or an archive. A cluster that is founded with them\nas its --split-keys-file restores on all its nodes at once. The command needs no cluster.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.Directory = arguments[0]
+			keys, err := backup.ListSplitKeys(command.Context(), *options)
+			if err == nil {
+				_, err = command.OutOrStdout().Write(splitkeys.Encode(keys))
+			}
+			return err
+		},
+	}
+	addParallelismFlag(command, &options.Parallelism)
+	return addArchiveReadFlags(command, options)
 }
 
 func newRestoreCommand() *cobra.Command {

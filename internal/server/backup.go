@@ -57,7 +57,9 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 	}
 	switch kind := spec.Kind.(type) {
 	case *api.BackupTaskSpec_Probe:
-		return destination.WriteProbe(ctx)
+		return destination.WriteProbe(ctx, s.config.Node.Node.Id)
+	case *api.BackupTaskSpec_Generation:
+		return destination.WriteGeneration(ctx, kind.Generation)
 	case *api.BackupTaskSpec_Log:
 		return archiver.ExecuteLogTask(ctx, connections.Cluster, destination, kind.Log, report)
 	case *api.BackupTaskSpec_Base:

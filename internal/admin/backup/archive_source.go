@@ -64,6 +64,8 @@ func openArchiveSource(ctx context.Context, connections Connections, options Opt
 	return s, s.listPieces(ctx)
 }
 
+func (s *archiveSource) getManifest() *Manifest { return s.manifest }
+
 // computeChecksum identifies the rows of timestamp, whichever base copy they are read from.
 func (s *archiveSource) computeChecksum(timestamp int64) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "archive/%s/%d", s.archive.ClusterIdentity, timestamp)))

@@ -44,10 +44,8 @@ func writeBackup(ctx context.Context, database *client.Client, cluster *admin.Ad
 		return nil, err
 	}
 	m := &Manifest{Version: formatVersion, CreationTime: time.Now().UTC(), Files: make([]File, len(routes))}
-	var splitKeys []string
 	for index := 1; index < len(routes); index++ {
 		m.Files[index].StartKey = routes[index].Partition.Start
-		splitKeys = append(splitKeys, string(routes[index].Partition.Start))
 	}
 	snapshot, err := database.OpenSnapshot(ctx, nil, nil, client.WithTimeout(snapshotTimeout), client.WithRenewal())
 	if err != nil {
@@ -71,7 +69,7 @@ func writeBackup(ctx context.Context, database *client.Client, cluster *admin.Ad
 	}
 	if err == nil {
 		// This also syncs the directory, so the manifest cannot outlast a data file.
-		err = splitkeys.WriteFile(filepath.Join(options.Directory, splitKeysFile), splitKeys)
+		err = splitkeys.WriteFile(filepath.Join(options.Directory, splitKeysFile), m.listSplitKeys())
 	}
 	if err == nil {
 		err = m.write(options.Directory)

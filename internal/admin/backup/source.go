@@ -17,6 +17,7 @@ import (
 
 // source is a full backup, or an archive at one timestamp.
 type source interface {
+	getManifest() *Manifest
 	executeStep(ctx context.Context, phaseName string, step *api.RestoreStep) (Summary, error)
 }
 
@@ -55,6 +56,8 @@ type directorySource struct {
 	manifest *Manifest
 }
 
+func (s *directorySource) getManifest() *Manifest { return s.manifest }
+
 func (s *directorySource) executeStep(ctx context.Context, phaseName string, step *api.RestoreStep) (Summary, error) {
 	m, executor := s.manifest, newStepExecutor(s.Connections, step)
 	err := s.processFiles(ctx, phaseName, len(m.Files), s.Parallelism, func(ctx context.Context, index int) error {
@@ -75,6 +78,22 @@ func Verify(ctx context.Context, options Options) (Summary, error) {
 		return Summary{}, err
 	}
 	return opened.executeStep(ctx, "verifying", &api.RestoreStep{Parallelism: uint32(options.Parallelism)})
+}
+
+// ListSplitKeys returns the keys at which a restore splits the cluster. It reads no rows.
+func ListSplitKeys(ctx context.Context, options Options) ([]string, error) {
+	opened, err := openSource(ctx, Connections{}, options)
+	if err != nil {
+		return nil, err
+	}
+	return opened.getManifest().listSplitKeys(), nil
+}
+
+func (m *Manifest) listSplitKeys() (keys []string) {
+	for _, file := range m.Files[1:] {
+		keys = append(keys, string(file.StartKey))
+	}
+	return keys
 }
 
 // CopyRange restores the selected rows into a live cluster, with transactions. Their new range may hold only

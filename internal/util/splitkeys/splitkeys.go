@@ -110,10 +110,12 @@ func describeAmbiguity(line string) string {
 }
 
 // WriteFile is the inverse of ReadFile.
-func WriteFile(path string, keys []string) error {
-	var content []byte
+func WriteFile(path string, keys []string) error { return atomicfile.Write(path, Encode(keys), 0o600) }
+
+// Encode returns the content of a file for ReadFile.
+func Encode(keys []string) (content []byte) {
 	for _, key := range keys {
 		content = append(strconv.AppendQuote(content, key), '\n')
 	}
-	return atomicfile.Write(path, content, 0o600)
+	return content
 }

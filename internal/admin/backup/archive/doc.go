@@ -1,6 +1,7 @@
 // Package archive is the stored format of a continuous archive, and finds what it can restore.
 //
 //	archive.json                        the format version, the cluster's identity, and a hash of the public key
+//	probes/NODE                         an empty object, with which a node has tested its permission
 //	G/generation                        an api.ArchiveGeneration
 //	G/base/S/TIMESTAMP-RANDOM           a piece: the rows of one key range at one timestamp, as puts
 //	G/manifests/S-TIMESTAMP-RANDOM      an api.BaseCopy, written after its pieces, with their highest timestamp

@@ -19,7 +19,7 @@ const (
 	manifestDirectory = "manifests"
 	logDirectory      = "log"
 	endDirectory      = "ends"
-	probeName         = "probe"
+	probeDirectory    = "probes"
 )
 
 // formatNumber sorts like its argument.
@@ -45,6 +45,10 @@ func getLogDirectory(generationID int64, shard uint32) string {
 	return path.Join(formatNumber(generationID), logDirectory, fmt.Sprint(shard))
 }
 
+func getBaseDirectory(generationID int64, shard uint32) string {
+	return path.Join(formatNumber(generationID), baseDirectory, fmt.Sprint(shard))
+}
+
 // GetLogName names the log object with exactly the changes of span.
 func GetLogName(span *api.LogSpan) string {
 	return path.Join(getLogDirectory(span.GenerationId, span.Shard), formatNumber(span.After)+"-"+formatNumber(span.Until))
@@ -52,7 +56,7 @@ func GetLogName(span *api.LogSpan) string {
 
 // NewPieceName returns a unique name.
 func NewPieceName(generationID int64, shard uint32, timestamp int64) string {
-	return path.Join(formatNumber(generationID), baseDirectory, fmt.Sprint(shard), formatNumber(timestamp)+"-"+rand.Text())
+	return path.Join(getBaseDirectory(generationID, shard), formatNumber(timestamp)+"-"+rand.Text())
 }
 
 // GetShardBounds returns a descriptor with only the range of a shard.
@@ -74,7 +78,7 @@ func GetBaseTimestamp(base *api.BaseCopy) (timestamp int64) {
 
 // WriteGeneration must precede the other objects of generation, and may be repeated.
 func (a *Archive) WriteGeneration(ctx context.Context, generation *api.ArchiveGeneration) error {
-	return a.writeMessage(ctx, path.Join(formatNumber(generation.Id), generationName), generation)
+	return a.writeMessage(ctx, path.Join(formatNumber(generation.GetId()), generationName), generation)
 }
 
 // WriteManifest completes the base copy of shard. That of the first shard also deletes abandoned uploads.
@@ -92,9 +96,9 @@ func (a *Archive) WriteEnd(ctx context.Context, generationID, timestamp int64) e
 	return a.writeMessage(ctx, path.Join(formatNumber(generationID), endDirectory, formatNumber(timestamp)), &api.BaseCopy{})
 }
 
-// WriteProbe tests the permission to write.
-func (a *Archive) WriteProbe(ctx context.Context) error {
-	return a.writeMessage(ctx, probeName, &api.BaseCopy{})
+// WriteProbe tests the permission to write. Each node has its own object, since S3 servers serialize the writes to one name.
+func (a *Archive) WriteProbe(ctx context.Context, nodeID uint64) error {
+	return a.writeMessage(ctx, path.Join(probeDirectory, fmt.Sprint(nodeID)), &api.BaseCopy{})
 }
 
 // ReadManifest reads one of Plan.ManifestNames.

@@ -128,21 +128,6 @@ func checkLatest(plan *Plan, generations []*generation, damage error) error {
 	return fmt.Errorf("%w; the last restorable timestamp is --as-of %s", damage, FormatTimestamp(plan.LastTimestamp))
 }
 
-// HasProgress reports whether the destination lists the manifests and log objects that shards count as written.
-// It needs no secret key.
-func (a *Archive) HasProgress(ctx context.Context, description *api.ArchiveGeneration, shards []*api.ShardProgress) (bool, error) {
-	listed, err := a.listGeneration(ctx, description)
-	if err != nil {
-		return false, err
-	}
-	for shard, progress := range shards {
-		if listed.shardLogEnds[shard] < progress.Timestamp || progress.BaseTimestamp != 0 && listed.manifestNames[shard] == "" {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
 func (a *Archive) loadGeneration(ctx context.Context, id int64) (*generation, error) {
 	description := &api.ArchiveGeneration{}
 	if err := a.readMessage(ctx, path.Join(formatNumber(id), generationName), description); err != nil {

@@ -28,7 +28,7 @@ type BaseCopier struct {
 
 // ExecuteTask copies the remaining partitions of a shard, and writes its manifest.
 func (c *BaseCopier) ExecuteTask(ctx context.Context, task *api.ArchiveBaseTask, report tasks.ReportFunc) error {
-	if err := writeGeneration(ctx, c.Destination, task.Generation, task.Shard); err != nil {
+	if err := validateShard(task.Generation, task.Shard); err != nil {
 		return err
 	}
 	bounds := archive.GetShardBounds(task.Generation, task.Shard)

@@ -25,7 +25,7 @@ const (
 
 // ExecuteLogTask returns a tasks.RefusalError once the feed has lost changes.
 func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, task *api.ArchiveLogTask, report tasks.ReportFunc) error {
-	if err := writeGeneration(ctx, destination, task.Generation, task.Shard); err != nil {
+	if err := validateShard(task.Generation, task.Shard); err != nil {
 		return err
 	}
 	bounds := archive.GetShardBounds(task.Generation, task.Shard)
@@ -48,11 +48,11 @@ func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *arch
 	return err
 }
 
-func writeGeneration(ctx context.Context, destination *archive.Archive, generation *api.ArchiveGeneration, shard uint32) error {
+func validateShard(generation *api.ArchiveGeneration, shard uint32) error {
 	if generation.GetFeed() == nil || int(shard) >= len(generation.ShardStarts) {
 		return errors.New("task has no feed, or no shard of its generation")
 	}
-	return destination.WriteGeneration(ctx, generation)
+	return nil
 }
 
 // hasCaughtUp lets a task that starts behind upload as soon as it has reached the present.

@@ -58,13 +58,34 @@ func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Log
 	s.dispatcher.AvoidNodes(local.UnreachableIds)
 	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	s.shards = cloneShards(status.Shards)
-	for shard, progress := range status.Shards {
+	go s.startTasks(localID, cloneShards(status.Shards))
+	return s, nil
+}
+
+// startTasks first has one node write the generation's object, since S3 servers serialize the writes to one name.
+func (s *supervisor) startTasks(localID uint64, shards []*api.ShardProgress) {
+	if !archive.HasStarted(s.record.Generation, shards) && s.runGenerationTask(localID) != nil {
+		return
+	}
+	for shard, progress := range shards {
 		go s.runLogTask(uint32(shard))
 		if progress.BaseTimestamp == 0 {
 			go s.runBaseTask(uint32(shard))
 		}
 	}
-	return s, nil
+}
+
+// runGenerationTask prefers the local node, which cannot be silent.
+func (s *supervisor) runGenerationTask(localID uint64) error {
+	err := s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
+		ID: fmt.Sprintf("generation/%d", s.record.Generation.Id), Index: max(slices.Index(s.nodeIDs, localID), 0),
+		NewSpec: func() *api.BackupTaskSpec {
+			return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Generation{Generation: s.record.Generation}}
+		},
+		HandleFailure: s.newLogFailureHandler(0),
+	})
+	s.recordRefusal(err)
+	return err
 }
 
 func cloneShards(shards []*api.ShardProgress) []*api.ShardProgress {
@@ -110,11 +131,19 @@ func (s *supervisor) runLogTask(shard uint32) {
 				}
 			})
 		},
-		HandleFailure: func(err error) bool {
-			s.updateShard(shard, func(progress *api.ShardProgress) { s.recordFailure(shard, &progress.LogError, err) })
-			return true
-		},
+		HandleFailure: s.newLogFailureHandler(shard),
 	})
+	s.recordRefusal(err)
+}
+
+func (s *supervisor) newLogFailureHandler(shard uint32) func(error) (shouldRetry bool) {
+	return func(err error) bool {
+		s.updateShard(shard, func(progress *api.ShardProgress) { s.recordFailure(shard, &progress.LogError, err) })
+		return true
+	}
+}
+
+func (s *supervisor) recordRefusal(err error) {
 	if tasks.IsRefusal(err) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
