@@ -1,0 +1,10 @@
+# The full load on 600 nodes
+
+## Questions
+
+150,000 payments/s on 600 nodes take about 150 cores for the servers alone, at the production rate per node, so one 32-core machine
+cannot tell whether that load holds through a storm, a large transaction, three restart waves, a crash and the loss of a zone.
+
+1. A tenth of it first, on 20 four-core machines: how many nodes can share a machine whose cores also carry its network tunnel, and
+   how long does each step take? That sizes the full run, and finds what would waste it.
+2. Does the full load hold on 600 nodes?
