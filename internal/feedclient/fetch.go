@@ -61,7 +61,7 @@ func (r *Reader) fetchPages(ctx context.Context) error {
 			return err
 		}
 	}
-	phases := r.schedule.takeDuePhases(r.Platform.GetMonotonicTime(), r.PollInterval, len(r.sources))
+	phases := r.schedule.takeDuePhases(r.Platform.GetMonotonicTime(), r.PollInterval, len(r.sources), len(r.loopCountsByNodeID))
 	r.polledPhaseCount += phases.count
 	batch := r.Router.NewBatch()
 	defer batch.Close()
@@ -83,10 +83,11 @@ func (r *Reader) fetchPages(ctx context.Context) error {
 // planGroups divides the free buffer among the sources, lowest position first, and groups them by event loop.
 func (r *Reader) planGroups(phases phaseRange) []*group {
 	slices.SortFunc(r.sources, compareSources)
-	freeBytes, truncatedCount := r.BufferBytes, 0
+	freeBytes, truncatedCount, totalByteRate := r.BufferBytes, 0, 0.0
 	for _, s := range r.sources {
 		if freeBytes -= s.countBufferedBytes(); s.isTruncated {
 			truncatedCount++
+			totalByteRate += s.byteRate
 		}
 	}
 	list := groupList{openGroups: map[groupKey]*group{}}
@@ -94,7 +95,12 @@ func (r *Reader) planGroups(phases phaseRange) []*group {
 		// Each of the two kinds of source has half of the buffer, and a source holds up to two pages.
 		pageBytes := min(r.BufferBytes/(4*len(r.sources)), maxPollPageBytes)
 		if s.isTruncated {
-			pageBytes = min(r.BufferBytes/(4*truncatedCount), maxPageBytes)
+			// The merge advances by the shortest time that a page covers, so half of the share follows the rate.
+			share := 1 / float64(truncatedCount)
+			if totalByteRate > 0 {
+				share = (share + s.byteRate/totalByteRate) / 2
+			}
+			pageBytes = min(int(share*float64(r.BufferBytes/4)), maxPageBytes)
 		}
 		if s.refusal != nil || !s.isTruncated && !phases.containsPartition(s.partitionID) || s.countBufferedBytes() > pageBytes {
 			continue

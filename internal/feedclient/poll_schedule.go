@@ -10,8 +10,9 @@ const (
 	minPollInterval       = 200 * time.Millisecond
 	maxPollInterval       = 500 * time.Millisecond
 	pollIntervalPerSource = 100 * time.Microsecond
-	// maxUnstaggeredCount is the number of sources above which one poll of all would delay commits.
-	maxUnstaggeredCount = 1024
+	// maxUnstaggeredCount is the number of sources per node above which one poll of all would delay commits.
+	// Below it, phases would only multiply the requests.
+	maxUnstaggeredCount = 341
 	// phaseCount is a prime, so that each phase has partitions of all nodes and event loops.
 	phaseCount = 7
 )
@@ -33,13 +34,13 @@ func (p phaseRange) containsPartition(partitionID uint64) bool {
 
 // takeDuePhases returns all phases that have become due, so that slow responses do not lengthen the
 // interval. fixedInterval, if not 0, replaces the default and makes all phases due together.
-func (s *pollSchedule) takeDuePhases(now, fixedInterval time.Duration, sourceCount int) phaseRange {
+func (s *pollSchedule) takeDuePhases(now, fixedInterval time.Duration, sourceCount, nodeCount int) phaseRange {
 	if now < s.nextTime {
 		return phaseRange{}
 	}
 	due := phaseRange{first: s.nextPhase, count: phaseCount}
 	interval := cmp.Or(fixedInterval, min(max(time.Duration(sourceCount)*pollIntervalPerSource, minPollInterval), maxPollInterval))
-	if fixedInterval != 0 || sourceCount <= maxUnstaggeredCount {
+	if fixedInterval != 0 || sourceCount <= maxUnstaggeredCount*nodeCount {
 		s.nextTime = now + interval
 		return due
 	}

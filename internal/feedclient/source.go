@@ -2,6 +2,7 @@ package feedclient
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
@@ -18,6 +19,8 @@ type source struct {
 	pages [][]byte
 	// isTruncated is set if the next query has a result without waiting.
 	isTruncated bool
+	// byteRate is the size of the last page, per second of the timestamps that it covered.
+	byteRate float64
 	// isRedirected is set from a child's referral to its parent until the parent's first page.
 	isRedirected bool
 	// refusal is the answer to the query at next, or nil. It is handled once the source is empty.
@@ -48,6 +51,9 @@ func (s *source) addPage(page *api.ChangePage) error {
 		s.refusal = page
 		return nil
 	}
+	// A page within one transaction covers no time.
+	coveredTime := max(time.Duration(page.NextPosition.GetTimestamp()-s.next.Timestamp), time.Millisecond)
+	s.byteRate = float64(len(page.Records)) / coveredTime.Seconds()
 	if s.next, s.isRedirected = changes.DecodePosition(page.NextPosition), false; len(page.Records) > 0 {
 		s.pages = append(s.pages, page.Records)
 	}

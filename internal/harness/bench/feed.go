@@ -68,7 +68,9 @@ func RunFeed(ctx context.Context, h *Harness, options FeedOptions) (*FeedReport,
 			return nil, errors.Join(err, finish())
 		}
 		if options.SeriesInterval > 0 {
-			report.Series = append(report.Series, FeedInterval{time.Now().UTC(), intervalLag.Swap(workload.NewHistogram()).GetSummary()})
+			lag := intervalLag.Swap(workload.NewHistogram()).GetSummary()
+			report.Series = append(report.Series, FeedInterval{time.Now().UTC(), lag})
+			h.logProgress("%7d commits  lag p50 %6.0f ms  p99 %6.0f ms", lag.Count, lag.P50, lag.P99)
 		}
 	}
 	report.Summary, _ = h.finishMeasurement()

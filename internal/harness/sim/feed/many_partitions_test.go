@@ -2,6 +2,8 @@ package feed
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,5 +95,41 @@ func TestFeedReaderFindsLeadersInGroups(t *testing.T) {
 		s.RequireSuccess("drain", s.Control.ConnectAdmin().Drain(s.NewContext(), 1))
 		requireGroupedRead("the read after a drain")
 		s.RequireSuccess("undrain", s.Control.ConnectAdmin().Undrain(s.NewContext(), 1))
+	})
+}
+
+// With equal pages, the busy partition would need a round trip for each 1 KiB.
+func TestFeedReaderCatchesUpWithOneBusyPartition(t *testing.T) {
+	t.Parallel()
+	const partitionCount, valueBytes, busyCommitCount, maxRequestCount = 100, 600, 400, 40
+	config := sim.NewScriptConfig()
+	for index := range partitionCount {
+		config.SplitKeys = append(config.SplitKeys, fmt.Sprintf("y%04d", index))
+	}
+	sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
+		createFeed(s, client.FeedConfig{})
+		value := strings.Repeat("v", valueBytes)
+		for range busyCommitCount {
+			s.PutValue([]byte("y0000"), value)
+		}
+		// The other partitions have more than two pages each, which follow those of the busy one.
+		for index := range 5 * (partitionCount - 1) {
+			s.PutValue(fmt.Appendf(nil, "y%04d", 1+index%(partitionCount-1)), value)
+		}
+		requestCount, commitCount := 0, 0
+		s.Network.AddFilter(false, func(p *sim.Packet) bool {
+			request, _ := p.Message.(*api.Request)
+			if slices.ContainsFunc(request.GetReadChanges().GetQueries(), func(query *api.ChangeQuery) bool { return string(query.Start) == "y0000" }) {
+				requestCount++
+			}
+			return false
+		})
+		for event, err := range s.Store.ReadFeed(s.NewContext(), "all", client.FeedOptions{BufferBytes: 4 * partitionCount << 10}) {
+			s.RequireSuccess("read the feed", err)
+			if commitCount += len(event.Changes); commitCount == busyCommitCount {
+				break
+			}
+		}
+		s.Require(requestCount > 0 && requestCount <= maxRequestCount, "the busy partition was queried %d times, expected 1 to %d", requestCount, maxRequestCount)
 	})
 }
