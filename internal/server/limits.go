@@ -9,17 +9,22 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/poller"
 	"github.com/handoffdb/handoffdb/internal/server/exporter"
 	"github.com/handoffdb/handoffdb/internal/transport/connlimit"
 	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
 const (
-	// Accepted connections get half of the process's descriptors, and the engine's files a
-	// quarter. The rest is for peers, the node's own clients and the log.
+	// Accepted connections get half of the process's descriptors, less the node's fixed ones, and the
+	// engine's open tables a quarter. The rest is for peers and the node's own clients.
 	connectionDivisor, engineFileDivisor = 2, 4
+	// baseDescriptorCount covers the listeners, locks and logs, and the files of running compactions.
+	baseDescriptorCount = 40
 	// minDescriptorCount leaves the engine the least that it uses.
 	minDescriptorCount = 256
+	// minConnectionCount is the least that the fixed descriptors must leave to accepted connections.
+	minConnectionCount = 32
 	// maxConnectionCount bounds the memory of idle connections to about 1 GB.
 	maxConnectionCount = 100_000
 
@@ -53,15 +58,18 @@ func (s *Server) startLimits() error {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return fmt.Errorf("read the limit of open files: %w", err)
 	}
-	if limit.Cur < minDescriptorCount {
-		return fmt.Errorf("the limit of open files (ulimit -n) is %d, expected at least %d", limit.Cur, minDescriptorCount)
+	loopCount := s.config.Node.LoopCount
+	fixedCount := baseDescriptorCount + countEventQueues(loopCount)*poller.MaxDescriptorsPerQueue
+	if minCount := max(minDescriptorCount, connectionDivisor*(fixedCount+minConnectionCount)); limit.Cur < uint64(minCount) {
+		return fmt.Errorf("the limit of open files (ulimit -n) is %d, expected at least %d with --loops %d", limit.Cur, minCount, loopCount)
 	}
-	descriptorCount, l := int(min(limit.Cur, connectionDivisor*maxConnectionCount)), &s.limits
+	descriptorCount, l := int(min(limit.Cur, uint64(connectionDivisor*(fixedCount+maxConnectionCount)))), &s.limits
+	connectionCount := descriptorCount/connectionDivisor - fixedCount
 	l.engineFileCount = descriptorCount / engineFileDivisor
-	l.connections = connlimit.NewLimiter(descriptorCount/connectionDivisor, func(remote net.Addr) {
+	l.connections = connlimit.NewLimiter(connectionCount, func(remote net.Addr) {
 		l.idleCloseCount.Add(1)
 		s.warn("too many connections: closed an idle one; look for a client that leaks them, or raise the limit of open files",
-			"remote", remote, "max_count", descriptorCount/connectionDivisor)
+			"remote", remote, "max_count", connectionCount)
 	})
 	l.requests, l.responses = quota.NewPool(nodeQuotaBytes, connectionRequestBytes), quota.NewPool(nodeQuotaBytes, connectionResponseBytes)
 	l.decodedRequests = quota.NewPool(nodeQuotaBytes, connectionRequestBytes)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -97,15 +98,37 @@ func startWithLargeValue(t *testing.T, nodeCount int) (context.Context, *localcl
 	return ctx, cluster, store
 }
 
+func restartWithDescriptorLimit(t *testing.T, cluster *localcluster.Cluster, descriptorCount int, flags ...string) {
+	for index := range cluster.Nodes {
+		node := &cluster.Nodes[index]
+		node.Arguments = slices.Concat([]string{"/bin/sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorCount), "sh"}, node.Arguments, flags)
+		require.NoError(t, cluster.Restart(node.ID))
+	}
+}
+
+func TestConnectionsLeaveHalfOfDescriptorsToEngineAndPeers(t *testing.T) {
+	const descriptorCount = 256
+	for _, loopCount := range []string{"1", "12"} {
+		t.Run("loops="+loopCount, func(t *testing.T) {
+			cluster := startCluster(t, localcluster.Options{NodeCount: 1})
+			restartWithDescriptorLimit(t, cluster, descriptorCount, "--loops", loopCount)
+			ctx, store := connectClient(t, cluster)
+			require.NoError(t, store.Put(ctx, largeKey, nil))
+			for range descriptorCount {
+				dialNode(t, cluster.Nodes[0])
+			}
+			descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", cluster.Nodes[0].PID))
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(descriptors), descriptorCount/2)
+		})
+	}
+}
+
 func TestLeakedConnectionsDoNotStopNodes(t *testing.T) {
 	const descriptorCount = 256
 	cluster := startCluster(t, localcluster.Options{})
 	binary := cluster.Nodes[0].Arguments[0]
-	for index := range cluster.Nodes {
-		node := &cluster.Nodes[index]
-		node.Arguments = append([]string{"/bin/sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorCount), "sh"}, node.Arguments...)
-		require.NoError(t, cluster.Restart(node.ID))
-	}
+	restartWithDescriptorLimit(t, cluster, descriptorCount)
 	ctx, store := connectClient(t, cluster)
 	txn := store.Begin()
 	_, _, err := txn.GetForUpdate(ctx, largeKey)

@@ -30,6 +30,9 @@ func newRuntime(disk *diskMonitor, dataLoopCount int) (*systemRuntime, error) {
 	return &systemRuntime{disk: disk, control: control, data: data}, errors.Join(controlErr, dataErr)
 }
 
+// countEventQueues counts the queues of the two pollers, of their workers, and of the log's writer.
+func countEventQueues(dataLoopCount int) int { return 2 + (dataLoopCount + 2) + 1 }
+
 // start runs the loops, once the node is constructed.
 func (r *systemRuntime) start(log *wal.Log) {
 	go r.control.Run(context.Background())

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// MaxDescriptorsPerQueue bounds the descriptors of one event queue. A Poller, each of its workers and a Waiter have one queue.
+const MaxDescriptorsPerQueue = 3
+
 // Waiter suspends one goroutine like a condition variable, but its Signal wakes no further thread.
 type Waiter struct {
 	queue  *eventQueue
