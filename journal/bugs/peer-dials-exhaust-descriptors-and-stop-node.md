@@ -35,3 +35,5 @@ The same reproduction later ended the node in 6 of 6 runs, in some before any pe
 - **Fix.** All descriptors that do not depend on clients, peers or tables come out of the clients' half. The peak was then 227, in two runs.
 - **Cost.** At a limit of 256 and four loops, a node keeps 61 connections instead of 128. Above 13 loops it needs a higher limit, and says so.
 - **Test.** `TestConnectionsLeaveHalfOfDescriptorsToEngineAndPeers` fails without the fix.
+- **Side effect.** A full node accepts one limit of connections per minimum lifetime. With the lower limit, the flood of `TestLeakedConnectionsDoNotStopNodes`
+  kept `node list` waiting for over 2 s. The lifetime is now 100 ms instead of 250, which restores about 500 connections per second. The unchanged test passed 9 of 9 runs.

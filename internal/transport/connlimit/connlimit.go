@@ -19,8 +19,8 @@ const (
 	// sampleCount is the number of connections among which the longest idle one is closed.
 	sampleCount = 64
 	// minLifetime lets a connection finish its handshake and a request, even if a burst
-	// of new ones exceeds the limit.
-	minLifetime = 250 * time.Millisecond
+	// of new ones exceeds the limit. Such a burst is accepted at one limit per minLifetime.
+	minLifetime = 100 * time.Millisecond
 )
 
 // Limiter holds the connections that count against one limit.
