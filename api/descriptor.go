@@ -11,9 +11,14 @@ func IsBeforeEnd(key, end []byte) bool {
 	return len(end) == 0 || bytes.Compare(key, end) < 0
 }
 
+// IsInRange reports whether key is in [start, end). An empty end is unbounded.
+func IsInRange(key, start, end []byte) bool {
+	return bytes.Compare(start, key) <= 0 && IsBeforeEnd(key, end)
+}
+
 // ContainsKey reports whether key is inside the partition's range.
 func (d *Descriptor) ContainsKey(key []byte) bool {
-	return bytes.Compare(d.Start, key) <= 0 && IsBeforeEnd(key, d.End)
+	return IsInRange(key, d.Start, d.End)
 }
 
 // ContainsRange reports whether the range of other is inside the partition's.

@@ -13,7 +13,7 @@ func (r *RangeRead) IsEmpty() bool { return !IsBeforeEnd(r.GetStart(), r.GetEnd(
 
 // ContainsKey reports whether key is inside the range.
 func (r *RangeRead) ContainsKey(key []byte) bool {
-	return bytes.Compare(r.Start, key) <= 0 && IsBeforeEnd(key, r.End)
+	return IsInRange(key, r.Start, r.End)
 }
 
 // HasOptions reports whether the result needs ReadResult.HasRangeOptions.

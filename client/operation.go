@@ -221,7 +221,7 @@ func (t *Txn) validateAccess(key, value []byte) error {
 func (t *Txn) validateRangeAccess(start, end []byte) error {
 	for _, p := range t.participants {
 		for _, operation := range p.operations {
-			if key := operation.getKey(); bytes.Compare(start, key) <= 0 && api.IsBeforeEnd(key, end) {
+			if key := operation.getKey(); api.IsInRange(key, start, end) {
 				return t.validateAccess(key, nil)
 			}
 		}

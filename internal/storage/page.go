@@ -49,7 +49,7 @@ func (j *writeJournal) listKeys(position uint64, start, end []byte) (keys [][]by
 		return nil, false
 	}
 	for _, key := range j.keys[len(j.keys)-int(count):] {
-		if bytes.Compare(start, key) <= 0 && api.IsBeforeEnd(key, end) {
+		if api.IsInRange(key, start, end) {
 			keys = append(keys, key)
 		}
 	}

@@ -60,7 +60,7 @@ func (l Lock) ContainsKey(key []byte) bool {
 	if !l.IsRange {
 		return bytes.Equal(l.Key, key)
 	}
-	return bytes.Compare(l.Key, key) <= 0 && api.IsBeforeEnd(key, l.End)
+	return api.IsInRange(key, l.Key, l.End)
 }
 
 func (l Lock) overlaps(other Lock) bool { return l.ContainsKey(other.Key) || other.ContainsKey(l.Key) }

@@ -105,7 +105,7 @@ func (s *Set) extendIndex() {
 // ListRange returns the writes in [start, end), in key order.
 func (s *Set) ListRange(start, end []byte) (writes []*api.Mutation) {
 	for _, write := range s.List() {
-		if bytes.Compare(start, write.Key) <= 0 && api.IsBeforeEnd(write.Key, end) {
+		if api.IsInRange(write.Key, start, end) {
 			writes = append(writes, write)
 		}
 	}
