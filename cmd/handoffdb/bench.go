@@ -42,7 +42,7 @@ func init() {
 	}
 	command.AddCommand(newBenchPaymentsCommand(), newBenchStormCommand(), newBenchLargeTxnCommand(), newBenchDoubleSwitchCommand(),
 		newBenchFailoverCommand(), newBenchRollingUpgradeCommand(), newBenchHotAccountCommand(), newBenchHotKeyCommand(), newBenchOverloadCommand(), newBenchBatchCommand(),
-		newBenchHotRangeCommand(), newBenchRegionsCommand(), newBenchFeedCommand(), newBenchMergeCommand(), newBenchSplitKeysCommand())
+		newBenchLedgerCommand(), newBenchHotRangeCommand(), newBenchRegionsCommand(), newBenchFeedCommand(), newBenchMergeCommand(), newBenchSplitKeysCommand())
 	rootCommand.AddCommand(command)
 }
 

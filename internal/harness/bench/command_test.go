@@ -108,6 +108,7 @@ func TestBenchmarksOnTemporaryCluster(t *testing.T) {
 		{"hot-account debits", "hot-account --clients 3 --debit --concurrency 32 --duration 1s --switch-interval 200ms" + background,
 			fields{"failed": 0, "switch_aborts": 0}, "debits_per_second switch_count"},
 		{"hot-key", "hot-key --duration 500ms --other-rate 100 --factor 2 --timeout 30s --burst 50", fields{"unknown_outcomes": 0}, "rate_ratio background_p99_ratio"},
+		{"ledger", "ledger --entries 500 --reads 20 --rows 3000 --control-duration 300ms --cleanup-duration 100ms" + background, fields{"failed": 0}, ""},
 		{"batch", "batch --rows 2000 --transaction-rows 100 --duration 300ms" + background, fields{"failed": 0}, ""},
 		{"overload", "overload --concurrency 4 --duration 500ms --flood-concurrency 16", fields{"unknown": 0}, "status_queries_per_second"},
 	}
