@@ -1913,8 +1913,11 @@ type TransactionHeader struct {
 	// The session whose RenewLease names the transaction as session_number, or 0.
 	SessionId     uint64 `protobuf:"fixed64,600,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	SessionNumber uint64 `protobuf:"varint,601,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From a detached transaction with TransactionToken.skips_reuse_check: the coordinator need not log
+	// a marker before the first statement. A leader of format version 3 logs it regardless.
+	SkipsStatementMarker bool `protobuf:"varint,602,opt,name=skips_statement_marker,json=skipsStatementMarker,proto3" json:"skips_statement_marker,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TransactionHeader) Reset() {
@@ -2057,6 +2060,13 @@ func (x *TransactionHeader) GetSessionNumber() uint64 {
 		return x.SessionNumber
 	}
 	return 0
+}
+
+func (x *TransactionHeader) GetSkipsStatementMarker() bool {
+	if x != nil {
+		return x.SkipsStatementMarker
+	}
+	return false
 }
 
 type Mutation struct {
@@ -4173,7 +4183,7 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\bR\x16participantUnavailable\x12\x1f\n" +
 	"\n" +
 	"unexecuted\x18\xc8\x01 \x01(\bR\n" +
-	"unexecuted\"\xa8\x04\n" +
+	"unexecuted\"\xdf\x04\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -4193,7 +4203,8 @@ const file_client_proto_rawDesc = "" +
 	"loss_count\x18\xc9\x01 \x01(\x04R\tlossCount\x12\x1e\n" +
 	"\n" +
 	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
-	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\"\xc5\x01\n" +
+	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\x125\n" +
+	"\x16skips_statement_marker\x18\xda\x04 \x01(\bR\x14skipsStatementMarker\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

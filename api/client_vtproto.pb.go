@@ -1931,6 +1931,18 @@ func (m *TransactionHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsStatementMarker {
+		i--
+		if m.SkipsStatementMarker {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.SessionNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionNumber))
 		i--
@@ -4810,6 +4822,9 @@ func (m *TransactionHeader) SizeVT() (n int) {
 	}
 	if m.SessionNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionNumber))
+	}
+	if m.SkipsStatementMarker {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9578,6 +9593,26 @@ func (m *TransactionHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsStatementMarker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsStatementMarker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17982,6 +18017,26 @@ func (m *TransactionHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsStatementMarker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsStatementMarker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,7 +52,8 @@ func (c *Client) BeginDetached(ctx context.Context, key []byte, previous Token, 
 		}
 		t.priority = state.Priority
 	}
-	t.detachedTimeout = c.applyOptions(options).timeout
+	settings := c.applyOptions(options)
+	t.detachedTimeout, t.skipsTokenReuseCheck = settings.timeout, settings.skipsTokenReuseCheck
 	if _, err := t.ensureParticipant(ctx, key); err != nil {
 		return TransactionID{}, nil, err
 	}

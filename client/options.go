@@ -9,6 +9,7 @@ type txnSettings struct {
 	timeout                        time.Duration
 	canRebuild, expiresWhenIdle    bool
 	renewsSnapshot, readsFollowers bool
+	skipsTokenReuseCheck           bool
 }
 
 // WithTimeout overrides Config.TransactionTimeout.
@@ -36,6 +37,14 @@ func WithRenewal() TxnOption {
 // WithFollowerReads makes OpenNamedSnapshot read from followers where they have the rows. Other calls ignore it.
 func WithFollowerReads() TxnOption {
 	return func(settings *txnSettings) { settings.readsFollowers = true }
+}
+
+// WithoutTokenReuseCheck saves the first ExecuteDetached a replication round. It applies only to
+// BeginDetached, whose token the caller must then never pass to a commit or to a different statement
+// once it has sent a statement. After a failover or a timeout, that mistake would commit without
+// the earlier statements.
+func WithoutTokenReuseCheck() TxnOption {
+	return func(settings *txnSettings) { settings.skipsTokenReuseCheck = true }
 }
 
 func (c *Client) applyOptions(options []TxnOption) txnSettings {

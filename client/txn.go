@@ -47,6 +47,8 @@ type Txn struct {
 	sessionNumber uint64
 	// detachedTimeout is the timeout of a detached transaction, and otherwise 0.
 	detachedTimeout time.Duration
+	// skipsTokenReuseCheck is set for a detached transaction with WithoutTokenReuseCheck.
+	skipsTokenReuseCheck bool
 	// resultBytes is what the call of a detached transaction has read.
 	resultBytes int
 	// clearResult drops the rows that a detached statement has collected.

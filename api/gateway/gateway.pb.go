@@ -228,8 +228,12 @@ type BeginRequest struct {
 	// For a rerun: any token of the aborted attempt. The rerun inherits its age, and
 	// so eventually wins every lock conflict.
 	PreviousToken []byte `protobuf:"bytes,3,opt,name=previous_token,json=previousToken,proto3" json:"previous_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Saves the first Execute a replication round. The caller must then never pass this call's token
+	// to a Commit or to a different Execute once it has sent an Execute. After a failover or a
+	// timeout, that mistake would commit without the earlier statements. Derived tokens inherit it.
+	SkipTokenReuseCheck bool `protobuf:"varint,4,opt,name=skip_token_reuse_check,json=skipTokenReuseCheck,proto3" json:"skip_token_reuse_check,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BeginRequest) Reset() {
@@ -281,6 +285,13 @@ func (x *BeginRequest) GetPreviousToken() []byte {
 		return x.PreviousToken
 	}
 	return nil
+}
+
+func (x *BeginRequest) GetSkipTokenReuseCheck() bool {
+	if x != nil {
+		return x.SkipTokenReuseCheck
+	}
+	return false
 }
 
 type BeginResponse struct {
@@ -2512,12 +2523,13 @@ var File_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x15gateway/gateway.proto\x12\x14handoffdb.gateway.v1\"f\n" +
+	"\x15gateway/gateway.proto\x12\x14handoffdb.gateway.v1\"\x9b\x01\n" +
 	"\fBeginRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12%\n" +
-	"\x0eprevious_token\x18\x03 \x01(\fR\rpreviousToken\"\x8b\x01\n" +
+	"\x0eprevious_token\x18\x03 \x01(\fR\rpreviousToken\x123\n" +
+	"\x16skip_token_reuse_check\x18\x04 \x01(\bR\x13skipTokenReuseCheck\"\x8b\x01\n" +
 	"\rBeginResponse\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\fR\x05token\x12=\n" +

@@ -65,8 +65,11 @@ func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (
 	if err != nil {
 		return nil, err
 	}
-	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultTimeout)
-	id, token, err := database.BeginDetached(router.WithRouteSource(ctx, s.getRoute), request.Key, request.PreviousToken, client.WithTimeout(timeout))
+	options := []client.TxnOption{client.WithTimeout(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultTimeout))}
+	if request.SkipTokenReuseCheck {
+		options = append(options, client.WithoutTokenReuseCheck())
+	}
+	id, token, err := database.BeginDetached(router.WithRouteSource(ctx, s.getRoute), request.Key, request.PreviousToken, options...)
 	if err != nil {
 		return nil, err
 	}

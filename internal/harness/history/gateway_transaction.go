@@ -49,6 +49,7 @@ func (t *gatewayTransaction) ensureToken(ctx context.Context, key []byte) error 
 		return t.err
 	}
 	request := &gatewayapi.BeginRequest{Key: key, TimeoutMs: uint32(t.timeout.Milliseconds()), PreviousToken: t.store.abortedToken}
+	request.SkipTokenReuseCheck = t.store.drawChance(2)
 	response, err := callGateways(ctx, t.store, gatewayapi.GatewayClient.Begin, request)
 	if err != nil {
 		return err

@@ -24,6 +24,10 @@ type changedStatementRun struct {
 }
 
 func runChangedStatementSeed(seed uint64, trace io.Writer) sim.Result {
+	return runCallerSeed(seed, trace, (*changedStatementRun).runTransaction)
+}
+
+func runCallerSeed(seed uint64, trace io.Writer, runTransaction func(*changedStatementRun)) sim.Result {
 	return sim.RunScenario(seed, trace, func(c *sim.Cluster) {
 		config := sim.NewScriptConfig()
 		config.SplitKeys = []string{"g", "m"}
@@ -34,7 +38,7 @@ func runChangedStatementSeed(seed uint64, trace io.Writer) sim.Result {
 			for _, prefix := range "bhy" {
 				r.keys = append(r.keys, fmt.Appendf(nil, "%c%da", prefix, index), fmt.Appendf(nil, "%c%db", prefix, index))
 			}
-			r.runTransaction()
+			runTransaction(r)
 		}
 	})
 }
@@ -51,18 +55,22 @@ func (r *changedStatementRun) drawKeys() (keys [][]byte) {
 	return keys
 }
 
-func (r *changedStatementRun) executeStatement(gateway *client.Client, value string, timeout time.Duration) error {
+func (r *changedStatementRun) drawStatement(value string) *api.Statement {
 	statement := sim.NewPutsStatement(value, r.drawKeys()...)
 	for _, key := range r.drawKeys() {
 		statement.Keys = append(statement.Keys, &api.KeyRead{Key: key})
 	}
+	return statement
+}
+
+func (r *changedStatementRun) executeStatement(gateway *client.Client, statement *api.Statement, timeout time.Duration) error {
 	result, token, err := gateway.ExecuteDetached(r.Control.NewTimeoutContext(timeout), r.token, statement)
 	if err != nil {
 		return err
 	}
 	r.token = token
 	for _, mutation := range statement.Mutations {
-		r.expectedValues[string(mutation.Key)] = value
+		r.expectedValues[string(mutation.Key)] = string(mutation.Value)
 	}
 	for index, read := range statement.Keys {
 		actual, expected := string(result.Values[index].Value), r.expectedValues[string(read.Key)]
@@ -84,7 +92,7 @@ func (r *changedStatementRun) abandonStatement() *sim.Filter {
 		}
 		return isDelayed[request.PartitionId]
 	})
-	if r.executeStatement(sim.DrawElement(r.Scheduler, r.gateways...), "abandoned", 100*time.Millisecond) != nil {
+	if r.executeStatement(sim.DrawElement(r.Scheduler, r.gateways...), r.drawStatement("abandoned"), 100*time.Millisecond) != nil {
 		r.Counters["statements_abandoned"]++
 	}
 	isAbandoned = true
@@ -117,7 +125,7 @@ func (r *changedStatementRun) runTransaction() {
 	r.RequireSuccess("begin", err)
 	r.token = token
 	for index := range r.DrawInt(0, 2) {
-		r.RequireSuccess("execute", r.executeStatement(r.Store, fmt.Sprint("earlier", index), time.Minute))
+		r.RequireSuccess("execute", r.executeStatement(r.Store, r.drawStatement(fmt.Sprint("earlier", index)), time.Minute))
 	}
 	delayed, statementCount := r.abandonStatement(), r.DrawInt(0, 3)
 	deliveryIndex := r.DrawInt(0, statementCount+1)
@@ -127,17 +135,25 @@ func (r *changedStatementRun) runTransaction() {
 			r.SleepFor(r.DrawDuration(0, 5*time.Millisecond))
 		}
 		if r.changePartition(); index < statementCount {
-			err = r.executeStatement(r.Store, fmt.Sprint("later", index), time.Minute)
+			err = r.executeStatement(r.Store, r.drawStatement(fmt.Sprint("later", index)), time.Minute)
 		}
 	}
+	err = r.commitTransaction()
+	r.Network.RemoveFilter(delayed)
+	r.verifyOutcome(id, err)
+}
+
+func (r *changedStatementRun) commitTransaction() error {
 	var operations []client.Operation
 	for _, key := range r.drawKeys() {
 		operations, r.expectedValues[string(key)] = append(operations, client.Put(key, []byte("commit"))), "commit"
 	}
-	err = r.Store.CommitDetached(r.NewContext(), r.token, operations...)
-	r.Network.RemoveFilter(delayed)
+	return r.Store.CommitDetached(r.NewContext(), r.token, operations...)
+}
+
+func (r *changedStatementRun) verifyOutcome(id client.TransactionID, commitErr error) {
 	status := client.StatusCommitted
-	if err != nil {
+	if commitErr != nil {
 		status, r.expectedValues = client.StatusAborted, nil
 	}
 	r.RequireStatus(id, status)

@@ -49,6 +49,7 @@ var plantedScenarios = []struct {
 	{"TestLossCountSeeds", runLossCountSeed, plantedLossCountBugs},
 	{"TestListedReaderSeeds", runListedReaderSeed, plantedListingBugs},
 	{"TestChangedStatementSeeds", runChangedStatementSeed, plantedStatementBugs},
+	{"TestLateFirstStatementSeeds", runLateFirstStatementSeed, plantedLateStatementBugs},
 	{"TestReceiptSeeds", runReceiptSeed, plantedReceiptBugs},
 	{"TestRegionOutageSeeds", runRegionOutageSeed, plantedRegionBugs},
 	{"TestDelayedSealSeeds", runDelayedSealSeed, plantedSealBugs},
