@@ -17,6 +17,8 @@ final class Channels {
       Metadata.Key.of("handoffdb-priority", Metadata.ASCII_STRING_MARSHALLER);
   /** A connection that answers nothing is replaced after twice this time. */
   private static final long KEEPALIVE_SECONDS = 10;
+  /** An adaptive window would make the gateway answer a ping after nearly every response. */
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
 
   private Channels() {}
 
@@ -35,6 +37,7 @@ final class Channels {
     NettyChannelBuilder builder = NettyChannelBuilder.forTarget(address)
         .directExecutor()
         .disableRetry()
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
         .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
         .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
