@@ -83,8 +83,8 @@
 // A gateway's caller may resend the wrong request. The records and outcomes of its commit therefore hold
 // a digest of all operations, and prepare records with different digests abort the transaction. Its
 // coordinator also logs a marker before the first statement, so the token of Begin cannot start the
-// transaction again once the context is gone. A token names the last statement that each partition has
-// answered, and a partition that has received a later one aborts.
+// transaction again once the context is gone, unless the caller has opted out. A token names the last
+// statement that each partition has answered, and a partition that has received a later one aborts.
 //
 // # Bounds on work
 //
