@@ -15,14 +15,14 @@ var errOtherOperations = fmt.Errorf("%w, with other operations or statements tha
 // identifies the statements that precede operations.
 func computeCommitDigest(sequence uint64, operations []Operation) uint64 {
 	hash := sha256.New()
-	hash.Write(binary.AppendUvarint(nil, sequence))
+	buffer := binary.AppendUvarint(make([]byte, 0, sha256.Size), sequence)
+	hash.Write(buffer)
 	for _, operation := range operations {
-		for _, encoded := range [][]byte{api.MustMarshal(operation.condition), api.MustMarshal(operation.mutation)} {
-			hash.Write(binary.AppendUvarint(nil, uint64(len(encoded))))
-			hash.Write(encoded)
-		}
+		buffer = api.MustAppend(binary.AppendUvarint(buffer[:0], uint64(operation.condition.SizeVT())), operation.condition)
+		buffer = api.MustAppend(binary.AppendUvarint(buffer, uint64(operation.mutation.SizeVT())), operation.mutation)
+		hash.Write(buffer)
 	}
-	return binary.BigEndian.Uint64(hash.Sum(nil)) | 1
+	return binary.BigEndian.Uint64(hash.Sum(buffer[:0])) | 1
 }
 
 // acceptCommit ends a committed transaction. It fails if the operations that have taken

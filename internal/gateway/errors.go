@@ -46,6 +46,9 @@ func convertStreamError(service any, stream grpc.ServerStream, _ *grpc.StreamSer
 
 // convertError gives an error of the client its status code and trailers.
 func convertError(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
 	if known, isStatus := status.FromError(err); isStatus {
 		return status.Error(known.Code(), shortenMessage(known.Message()))
 	}

@@ -8,8 +8,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/handoffdb/handoffdb/api"
 )
 
@@ -32,7 +30,7 @@ func cutChecksum(token []byte) (content []byte, isValid bool) {
 
 // EncodeToken returns the token of a detached transaction: a version byte, state and a checksum.
 func EncodeToken(state *api.TransactionToken) []byte {
-	return appendChecksum(append([]byte{tokenVersion}, api.MustMarshal(state)...))
+	return appendChecksum(api.MustAppend(append(make([]byte, 0, 1+state.SizeVT()+crc32.Size), tokenVersion), state))
 }
 
 // DecodeToken returns the state of a well-formed token of at most maxBytes.
@@ -48,7 +46,7 @@ func DecodeToken(token []byte, maxBytes int) (*api.TransactionToken, error) {
 		return nil, fmt.Errorf("token has version %d, expected %d", content[0], tokenVersion)
 	}
 	state := &api.TransactionToken{}
-	err := proto.Unmarshal(content[1:], state)
+	err := state.UnmarshalVT(content[1:])
 	if err == nil {
 		err = validateTokenState(state)
 	}
@@ -69,7 +67,8 @@ func validateTokenState(state *api.TransactionToken) error {
 	case state.TimeoutMs == 0 || int64(state.TimeoutMs) > api.MaxTimeout.Milliseconds():
 		return fmt.Errorf("timeout is %d ms, expected 1 to %d", state.TimeoutMs, api.MaxTimeout.Milliseconds())
 	}
-	sorted := slices.SortedFunc(slices.Values(state.Participants), func(a, b *api.TokenParticipant) int { return bytes.Compare(a.Start, b.Start) })
+	sorted := slices.Clone(state.Participants)
+	slices.SortFunc(sorted, func(a, b *api.TokenParticipant) int { return bytes.Compare(a.Start, b.Start) })
 	for index, p := range sorted {
 		switch {
 		case p.PartitionId == 0 || p.PartitionId == api.MetadataPartitionID:
