@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -152,6 +153,10 @@ func (b *batchStream) sendResults() {
 		messageBytes += call.result.SizeVT()
 		response := call.reservation
 		if response == nil {
+			if len(b.completed) == 0 && len(b.connection.batchSlots) > 0 {
+				// The scheduler runs this goroutine directly after the call that woke it, ahead of the other runnable calls.
+				runtime.Gosched()
+			}
 			if len(b.completed) > 0 && messageBytes < api.LargeMessageBytes {
 				continue
 			}
