@@ -54,16 +54,17 @@ func ListPossibleVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) (vot
 //
 // A voter that has dropped the last write of its log is lost too, beside a lost one that
 // has not recovered: an entry may have been in such writes and on lost voters only. Dropped writes
-// alone are no loss, since a power loss may tear them on all voters.
+// alone are no loss, since a power loss may tear them on all voters. A recovery ends with a later
+// write on each voter that it has not omitted, so with five voters any lost one counts. See model/five_voters.pml.
 func FindLostVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) []uint64 {
 	isIntact := func(id uint64) bool { return logs[id] != nil && !logs[id].GetMarked() }
 	lostIDs := slices.DeleteFunc(ListPossibleVoters(newest, logs), isIntact)
-	maxLostCount := DeriveQuorumPolicy(newest, logs).GetMaxLostCount()
-	if slices.ContainsFunc(lostIDs, func(id uint64) bool { return logs[id] == nil || logs[id].IsRecovering }) {
+	policy := DeriveQuorumPolicy(newest, logs)
+	if slices.ContainsFunc(lostIDs, func(id uint64) bool { return logs[id] == nil || logs[id].IsRecovering || policy.CanOmitVoter() }) {
 		lostIDs = slices.DeleteFunc(ListPossibleVoters(newest, logs), func(id uint64) bool { return isIntact(id) && !logs[id].HasDroppedTail })
 	}
 	hasCandidate := slices.ContainsFunc(newest.Voters, func(id uint64) bool { return isIntact(id) && logs[id].IsVoter })
-	if len(lostIDs) == 0 || len(lostIDs) <= maxLostCount && hasCandidate {
+	if len(lostIDs) == 0 || len(lostIDs) <= policy.GetMaxLostCount() && hasCandidate {
 		return nil
 	}
 	return lostIDs
