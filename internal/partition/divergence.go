@@ -71,7 +71,7 @@ func (r *replica) stopForDivergence(generation uint64) (stopped *replica) {
 
 // proposeHistoryPoint must precede the other proposals of a term.
 func (l *leader) proposeHistoryPoint() {
-	if l.replica.rejoin.NeedsHistoryPoint() {
+	if l.replica.rejoin.NeedsHistoryPoint() || l.replica.rejoin.MayRepeatTerm() {
 		l.Propose(l.replica.rejoin.NewHistoryPoint(), func(storage.Effects) { l.replica.rejoin.RecordHistoryPoint() })
 	}
 }

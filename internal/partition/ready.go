@@ -156,7 +156,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 		r.leader = newLeader(r)
 	}
 	if r.group.GetLeaderID() != 0 && r.leader == nil {
-		r.rejoin.RecordHistoryPoint()
+		r.rejoin.RecordOtherLeader()
 	}
 	r.worker.directory.SetLeader(r.id, r.group.GetLeaderID(), r.log.Term)
 	if leaderID := r.group.GetLeaderID(); leaderID != 0 {

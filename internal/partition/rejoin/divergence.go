@@ -16,11 +16,13 @@ import (
 // termLeader identifies a leader. Diverged logs can have two in one term.
 type termLeader struct{ term, nodeID uint64 }
 
-// comparison is what a follower knows of its leader's history.
+// comparison is the state of the comparisons of histories.
 type comparison struct {
 	// leader is the last one that passed CheckLeader. omitsHistory is set if its last message had none.
 	leader       termLeader
 	omitsHistory bool
+	// hasNewRecovery is set from any member's recovery until this replica commits a history point.
+	hasNewRecovery bool
 }
 
 // HasDiverged reports whether the replica is stopped for a divergence that no unsafe recovery has ended.
@@ -64,7 +66,7 @@ func (m *Machine) CheckLeader(peerID uint64, message consensus.Message, history 
 		m.SendProbe(peerID)
 		return false
 	}
-	m.comparison = comparison{sender, history == nil}
+	m.comparison.leader, m.comparison.omitsHistory = sender, history == nil
 	return true
 }
 
@@ -75,13 +77,24 @@ func (m *Machine) MustAnswerWithHistory() bool { return !m.comparison.omitsHisto
 // commit NewHistoryPoint before any other proposal, and before it sends to a learner.
 func (m *Machine) NeedsHistoryPoint() bool { return m.recovery.needsHistoryPoint }
 
+// MayRepeatTerm reports whether a new leader must commit NewHistoryPoint even without a restart. Two
+// old disks of five can elect it in a term that a voter has led which their recoveries have omitted.
+func (m *Machine) MayRepeatTerm() bool {
+	return m.comparison.hasNewRecovery && m.target.GetDescriptor().NeedsRecoveryCounts()
+}
+
 // NewHistoryPoint returns the command that distinguishes this run's log from any other.
 func (m *Machine) NewHistoryPoint() *logpb.Command {
 	return &logpb.Command{Body: &logpb.Command_HistoryNonce{HistoryNonce: m.recovery.nonce}}
 }
 
-// RecordHistoryPoint follows the commit of that command, or the election of another leader.
-func (m *Machine) RecordHistoryPoint() { m.recovery.needsHistoryPoint = false }
+// RecordHistoryPoint follows the commit of that command.
+func (m *Machine) RecordHistoryPoint() {
+	m.recovery.needsHistoryPoint, m.comparison.hasNewRecovery = false, false
+}
+
+// RecordOtherLeader follows the election of another leader.
+func (m *Machine) RecordOtherLeader() { m.recovery.needsHistoryPoint = false }
 
 // stopSplitOffPartitions passes a divergence on to the partitions that start in the range of the state.
 func (m *Machine) stopSplitOffPartitions() {

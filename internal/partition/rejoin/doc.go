@@ -25,8 +25,8 @@
 // omit one of them (api.QuorumPolicy). That one may be a leader or a candidate that has counted a
 // forgotten acknowledgement or vote. The rest of its quorum then includes a voter that has synced
 // the new recovery count. The caller must therefore send all known counts with each Raft message of
-// such a partition, and discard what a voter has contributed under a lower count. See
-// journal/five-replicas-model.md.
+// such a partition, and discard what a voter has contributed under a lower count. The metadata
+// partition omits a voter only in a cluster with five replicas. See journal/five-replicas-model.md.
 //
 // # Lost data
 //
@@ -54,8 +54,9 @@
 // gossip, and up to 5 seconds for a reachable learner. Old disks can still form a majority while
 // all other nodes are down. Raft cannot detect that, since both logs may use the same terms. The
 // first leader after a restart therefore logs a history point with a random nonce, and replicas
-// exchange their applied position and last point. These leave Raft and stop the other replicas,
-// until an unsafe recovery:
+// exchange their applied position and last point. Five voters can elect a replica that has not
+// restarted, so each of them logs a point in its first term after any member's recovery. These leave
+// Raft and stop the other replicas, until an unsafe recovery:
 //
 //   - A replica that finds a conflict with its own state.
 //   - A replica whose committed entry a current leader's append contradicts.

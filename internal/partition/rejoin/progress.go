@@ -37,7 +37,8 @@ func (m *Machine) RaiseProgress(nodeID, heldIndex, recoveryCount uint64) {
 		entry = &api.ReplicaProgress{NodeId: nodeID}
 		m.log.Progress = append(m.log.Progress, entry)
 	}
-	isNewRecovery := recoveryCount > entry.RecoveryCount && nodeID != m.service.NodeID
+	isNewRecovery := recoveryCount > entry.RecoveryCount
+	m.comparison.hasNewRecovery = m.comparison.hasNewRecovery || isNewRecovery
 	if entry.RecoveryCount = max(entry.RecoveryCount, recoveryCount); heldIndex > initialIndex {
 		entry.HeldIndex = max(entry.HeldIndex, heldIndex)
 	}
@@ -45,7 +46,7 @@ func (m *Machine) RaiseProgress(nodeID, heldIndex, recoveryCount uint64) {
 		m.log.ScheduleRecord(progressSaveTicks)
 		m.target.RequestTicks()
 	}
-	if isNewRecovery && !m.group.IsStarted() && m.recovery.syncedCount != 0 {
+	if isNewRecovery && nodeID != m.service.NodeID && !m.group.IsStarted() && m.recovery.syncedCount != 0 {
 		m.SendProbe(nodeID)
 	}
 }

@@ -13,7 +13,12 @@ const (
 	omitHealthyTickCount   = 20
 )
 
+// canOmitVoter is false for the metadata partition of a cluster with three replicas. The omission
+// exposes it to two old disks, and that cluster needs the omitted node for its other partitions anyway.
 func (m *Machine) canOmitVoter() bool {
+	if m.partitionID == api.MetadataPartitionID && m.service.Directory.GetPolicy().GetVoterCount() < api.MaxVoterCount {
+		return false
+	}
 	return len(m.recovery.newest.Voters) >= api.MaxVoterCount && api.DeriveQuorumPolicy(m.recovery.newest, m.listKnownLogs()).CanOmitVoter()
 }
 

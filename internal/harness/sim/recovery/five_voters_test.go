@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestFiveVotersServeAfterPowerLossWithDeadNodeAndOldDisk(t *testing.T) {
@@ -101,4 +104,101 @@ func TestOmittedVoterReportsDivergence(t *testing.T) {
 		s.RequireLossReported(sim.FirstKey)
 		s.AcceptReportedLoss()
 	})
+}
+
+// The rollback also undoes the votes for the leader of the commit. Node 4 or 5, which has not restarted,
+// can then lead the same term, so that the positions of both logs agree.
+func TestOmittedVoterReportsDivergenceWithinOneTerm(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewFiveVoterConfig(), 100, func(s *sim.Script) {
+		s.TransferLeader(1, uint64(s.DrawInt(2, 5)))
+		s.WaitUntilConverged()
+		isInMinority := func(p *sim.Packet) bool { return p.InvolvesEndpoint(4) || p.InvolvesEndpoint(5) }
+		cut := s.Network.AddFilter(false, isInMinority)
+		oldDisks := []*sim.DiskImage{s.CopyDisk(2), s.CopyDisk(3)}
+		s.TransferLeader(1, 1)
+		for range s.DrawInt(1, 5) {
+			s.PutValue(sim.FirstKey, "paid")
+		}
+		s.SleepFor(time.Second)
+		for _, m := range s.Machines[:3] {
+			m.CrashProcess(sim.CrashKill)
+		}
+		clear(s.Leaders)
+		s.Network.RemoveFilter(cut)
+		campaigns := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+			return p.From < 4 && sim.DecodeRaftMessage(message).GetType() == raftpb.MsgPreVote
+		})
+		s.GetMachine(2).RestartFrom(oldDisks[0])
+		s.GetMachine(3).RestartFrom(oldDisks[1])
+		s.SleepFor(s.DrawDuration(2*time.Second, 8*time.Second))
+		if s.DrawInt(0, 1) == 1 {
+			s.TransferLeader(1, uint64(s.DrawInt(2, 5)))
+		}
+		for range s.DrawInt(0, 8) {
+			s.PutValue([]byte("b"), "later")
+		}
+		s.Network.RemoveFilter(campaigns)
+		s.GetMachine(1).StartProcess()
+		s.RequireLossReported(sim.FirstKey)
+		s.AcceptReportedLoss()
+	})
+}
+
+// newDefaultFiveNodeConfig has three replicas of each partition, and five of the metadata.
+func newDefaultFiveNodeConfig() sim.ClusterConfig {
+	config := sim.NewFiveVoterConfig()
+	config.Policy = nil
+	return config
+}
+
+// Only node 1 has evidence against the other four disks.
+func TestMetadataOfThreeReplicaClusterWaitsForAllVoters(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, newDefaultFiveNodeConfig(), func(s *sim.Script) {
+		s.WaitUntilConverged()
+		var oldDisks []*sim.DiskImage
+		for _, m := range s.Machines[1:] {
+			oldDisks = append(oldDisks, s.CopyDisk(m.ID))
+		}
+		firstID, err := s.Admin.AllocatePartitionID(s.NewContext())
+		s.RequireSuccess("allocate a partition ID", err)
+		s.SleepFor(time.Second)
+		for _, m := range s.Machines {
+			m.CrashProcess(sim.CrashKill)
+		}
+		for index, m := range s.Machines[1:] {
+			m.RestartFrom(oldDisks[index])
+		}
+		secondID, err := s.Admin.AllocatePartitionID(s.Control.NewTimeoutContext(sim.SettleDuration))
+		s.Require(err != nil, "AllocatePartitionID returned %d after %d, expected an error while node 1 is down", secondID, firstID)
+		s.GetMachine(1).StartProcess()
+		s.SleepFor(sim.SettleDuration)
+		s.RecoverPartitions()
+		secondID, err = s.Admin.AllocatePartitionID(s.NewContext())
+		s.Require(err == nil && secondID > firstID, "AllocatePartitionID returned %d, %v, expected an ID above %d", secondID, err, firstID)
+	})
+}
+
+func TestMetadataResumesAfterPowerLossWithDeadNode(t *testing.T) {
+	t.Parallel()
+	for _, config := range []sim.ClusterConfig{sim.NewFiveVoterConfig(), newDefaultFiveNodeConfig()} {
+		sim.RunScript(t, config, func(s *sim.Script) {
+			firstID, err := s.Admin.AllocatePartitionID(s.NewContext())
+			s.RequireSuccess("allocate a partition ID", err)
+			for _, m := range s.Machines {
+				m.CrashProcess(sim.CrashPowerLoss)
+			}
+			for _, m := range s.Machines[1:] {
+				m.StartProcess()
+			}
+			if config.Policy == nil {
+				s.SleepFor(sim.SettleDuration)
+				s.Require(!s.RecoverPartitions(1).HasLoss(), "the plan has a loss, expected none")
+			}
+			secondID, err := s.Admin.AllocatePartitionID(s.NewContext())
+			s.Require(err == nil && secondID > firstID, "AllocatePartitionID returned %d, %v, expected an ID above %d", secondID, err, firstID)
+			s.GetMachine(1).RestartFrom(sim.NewDiskImage())
+		})
+	}
 }
