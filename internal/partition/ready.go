@@ -21,8 +21,10 @@ func (r *replica) step(message consensus.Message) {
 		return
 	}
 	// Recovery does not ask a voter whose demotion has committed, so no election may
-	// rest on that voter and one other, whose disk could forget the term.
-	if message.GetKind() == consensus.KindVoteResponse && message.GetFrom() == membership.FindDepartingVoter(r.descriptor, r.group.ListPendingDescriptors()...) {
+	// rest on that voter and one other, whose disk could forget the term. Its pre-vote would only
+	// start terms that this replica cannot win, each of which postpones the other voter's campaign.
+	isVote := message.GetKind() == consensus.KindVoteResponse || message.GetKind() == consensus.KindPreVoteResponse && !message.IsRejection()
+	if isVote && message.GetFrom() == membership.FindDepartingVoter(r.descriptor, r.group.ListPendingDescriptors()...) {
 		return
 	}
 	if message.GetKind() == consensus.KindVoteResponse && message.GetTerm() == r.recoveryCounts.abandonedTerm {
