@@ -258,7 +258,7 @@ func (a *Admin) Drain(ctx context.Context, nodeID uint64) error {
 		}
 		leaderCount := status.LeaderCount
 		if err = a.platform.Sleep(ctx, drainPollInterval); err == nil {
-			status, err = a.GetNodeStatus(ctx, nodeID)
+			status, err = a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{LeadersOnly: true})
 		}
 		if err != nil {
 			return fmt.Errorf("node %d is draining, but still leads %d partitions: %w", nodeID, leaderCount, err)
