@@ -3,13 +3,19 @@ package poller
 import (
 	"runtime"
 	"time"
+	_ "unsafe" // for go:linkname
 )
 
 // MonitorInterval is how often PaceRuntimeMonitor calls isBusy.
 const MonitorInterval = 100 * time.Millisecond
 
-// stallCheckInterval is the longest period of the runtime's monitor thread.
-const stallCheckInterval = 10 * time.Millisecond
+// stallCheckInterval is less than the 10 ms after which the runtime's monitor thread preempts a goroutine.
+const stallCheckInterval = 9500 * time.Microsecond
+
+// renewTimeSlice is runtime.Gosched without waking another thread. The runtime keeps it linkable (go.dev/issue/67401).
+//
+//go:linkname renewTimeSlice runtime.goyield
+func renewTimeSlice()
 
 // PaceRuntimeMonitor adds a processor to GOMAXPROCS for its own use, and never returns.
 //
@@ -29,6 +35,7 @@ func (p *Poller) PaceRuntimeMonitor(isBusy func() bool) {
 		}
 		for range MonitorInterval / stallCheckInterval {
 			sleepOnProcessor(stallCheckInterval)
+			renewTimeSlice() // A preemption would cost a signal, and wake a thread.
 			p.WakeWorkerIfStalled()
 		}
 	}
