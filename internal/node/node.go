@@ -234,7 +234,6 @@ func (n *Node) tick() {
 	if n.isExcluded() {
 		return
 	}
-	n.loop.After(liveness.PingInterval, n.tick)
 	n.updateMonitoredPeers()
 	n.detector.Self.DiskState, n.detector.Self.IsDraining = n.Runtime.GetDiskState(), n.isDrained || n.isStopping
 	n.detector.SampleCPU(n.Runtime.GetCPUUsage, n.loop.Now())
@@ -242,6 +241,7 @@ func (n *Node) tick() {
 	n.tickLeases(progress)
 	n.wallClock.UpdateMedian()
 	n.detector.Tick(progress, n.loop.Now())
+	n.loop.After(n.detector.PlanNextTick(n.Runtime.GetWallTime()), n.tick)
 	n.publishView()
 	for _, deadline := range n.detector.ListSilenceDeadlines() {
 		n.loop.After(deadline-n.loop.Now(), n.expireSilentPeers)

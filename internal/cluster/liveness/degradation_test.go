@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
@@ -107,4 +109,17 @@ func TestRecoveryDurationEndsEarlyIfMajorityIsDegraded(t *testing.T) {
 			t.Errorf("the recovered node and its peer both have IsDegraded %t, expected exactly one to be degraded", isPeerDegraded)
 		}
 	}
+}
+
+func TestTicksConvergeOnWallClockAndStillShowTheirDelay(t *testing.T) {
+	const tickDelay, wallOffset = 2 * time.Millisecond, 63 * time.Millisecond
+	nodes := newTrio()
+	for range 50 {
+		interval := nodes.detector.PlanNextTick(int64(nodes.now + wallOffset))
+		require.InDelta(t, PingInterval-maxTickAdvance/2, interval, float64(maxTickAdvance/2))
+		nodes.now += interval + tickDelay
+		nodes.detector.Tick(Progress{}, nodes.now)
+	}
+	require.Equal(t, tickDelay, (nodes.now+wallOffset)%PingInterval)
+	require.Equal(t, tickDelay, nodes.detector.monitor.scheduling.getLowest())
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// PingInterval is how often the caller calls Tick.
 	PingInterval = 100 * time.Millisecond
+	// maxTickAdvance bounds how much PlanNextTick shortens an interval, whatever the wall clock does.
+	maxTickAdvance = 5 * time.Millisecond
 	// minSilenceTimeout is the time since a peer's last ping that makes it unreachable,
 	// 350 to 450 ms after its failure. It allows for one retransmission timeout of TCP.
 	minSilenceTimeout = 450 * time.Millisecond
@@ -51,6 +53,9 @@ type peerState struct {
 
 // Detector tracks the peers of one node.
 type Detector struct {
+	// tickAdvance is how much less than PingInterval the next Tick is due after the last.
+	tickAdvance time.Duration
+
 	// Self is this node's own state. The caller keeps IsDraining and DiskState current.
 	Self Peer
 
@@ -98,7 +103,7 @@ func (d *Detector) Tick(progress Progress, now time.Duration) {
 	d.tickTime = now
 	d.tickCount++
 	d.monitor.cpu.isIdle = d.monitor.cpu.isIdle && progress.LogLatency == 0
-	d.monitor.scheduling.addSample(max(gap-PingInterval, 1), now)
+	d.monitor.scheduling.addSample(max(gap-PingInterval+d.tickAdvance, 1), now)
 	for id, peer := range d.peers {
 		if gap > lateTickDelay {
 			peer.echoTime = min(peer.echoTime+gap, now)
@@ -114,6 +119,14 @@ func (d *Detector) Tick(progress Progress, now time.Duration) {
 	}
 	d.judgeSelf(progress, now)
 	d.PingPeers(now)
+}
+
+// PlanNextTick returns the delay from the last Tick to the next, which it moves towards a multiple of
+// PingInterval on the wall clock. If the nodes' clocks agree, a node then wakes once for all its pings,
+// and not once for each. Only its CPU time depends on that (journal/steady-state.md).
+func (d *Detector) PlanNextTick(wallTime int64) time.Duration {
+	d.tickAdvance = min(time.Duration(uint64(wallTime)%uint64(PingInterval)), maxTickAdvance)
+	return PingInterval - d.tickAdvance
 }
 
 func (d *Detector) getSilenceDeadline(peer *peerState) time.Duration {

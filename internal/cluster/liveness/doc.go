@@ -7,7 +7,8 @@
 //
 // # Failed nodes
 //
-// Nodes that share a partition ping each other every 100 ms. A ping counts only if it echoes a
+// Nodes that share a partition ping each other every 100 ms, at about the same wall time, so that
+// they wake once for all pings. A ping counts only if it echoes a
 // recent ping of the receiver, which detects one-way cuts. A peer is suspected 450 ms after its
 // last ping, or at once when its connection closes. Recent scheduling delays and round trips
 // extend that timeout to at most 700 ms. After a timeout of a peer's data or control connection,
