@@ -234,6 +234,7 @@ func (n *Node) tick() {
 	if n.isExcluded() {
 		return
 	}
+	wallTime := n.Runtime.GetWallTime() // The delay of a timer counts from the start of this turn.
 	n.updateMonitoredPeers()
 	n.detector.Self.DiskState, n.detector.Self.IsDraining = n.Runtime.GetDiskState(), n.isDrained || n.isStopping
 	n.detector.SampleCPU(n.Runtime.GetCPUUsage, n.loop.Now())
@@ -241,7 +242,7 @@ func (n *Node) tick() {
 	n.tickLeases(progress)
 	n.wallClock.UpdateMedian()
 	n.detector.Tick(progress, n.loop.Now())
-	n.loop.After(n.detector.PlanNextTick(n.Runtime.GetWallTime()), n.tick)
+	n.loop.After(n.detector.PlanNextTick(wallTime), n.tick)
 	n.publishView()
 	for _, deadline := range n.detector.ListSilenceDeadlines() {
 		n.loop.After(deadline-n.loop.Now(), n.expireSilentPeers)

@@ -16,10 +16,11 @@ import (
 
 // systemRuntime implements env.Runtime with the operating system.
 type systemRuntime struct {
+	cpuSampler
 	disk *diskMonitor
 	// control drives the control loop, which a node creates first, and data all other loops.
-	control, data  *poller.Poller
-	hasControlLoop bool
+	control, data *poller.Poller
+	controlLoop   *eventloop.Loop
 }
 
 func newRuntime(disk *diskMonitor, dataLoopCount int) (*systemRuntime, error) {
@@ -38,15 +39,16 @@ func (r *systemRuntime) start(log *wal.Log) {
 	go r.control.Run(context.Background())
 	go r.data.Run(context.Background())
 	log.JoinPoller(r.data)
-	go r.paceRuntimeMonitor(log)
+	go r.data.PaceRuntimeMonitor()
+	r.controlLoop.Post(func() { r.watchDataLoops(log, log.GetPosition()) })
 }
 
 func (r *systemRuntime) NewLoop() *eventloop.Loop {
-	if r.hasControlLoop {
+	if r.controlLoop != nil {
 		return r.data.NewLoop()
 	}
-	r.hasControlLoop = true
-	return r.control.NewLoop()
+	r.controlLoop = r.control.NewLoop()
+	return r.controlLoop
 }
 
 // selectPoller returns the poller that reads conn. Pings never wait for a data loop.
@@ -65,14 +67,11 @@ func (r *systemRuntime) GetRandom() uint64 { return rand.Uint64() }
 
 func (r *systemRuntime) GetDiskState() api.DiskState { return r.disk.getState() }
 
-// paceRuntimeMonitor counts the node as busy from about 100 log writes a second, where occupying a
-// processor begins to save wake-ups.
-func (r *systemRuntime) paceRuntimeMonitor(log env.Log) {
+// watchDataLoops runs at the wall times of the pings, so that an idle node wakes once for both. It counts
+// the node as busy from about 100 log writes a second, where occupying a processor begins to save wake-ups.
+func (r *systemRuntime) watchDataLoops(log env.Log, previousPosition uint64) {
 	const minBusyBytes = 10 * 4096
-	position := log.GetPosition()
-	r.data.PaceRuntimeMonitor(func() bool {
-		previous := position
-		position = log.GetPosition()
-		return position-previous >= minBusyBytes
-	})
+	delay, position := poller.MonitorInterval-time.Duration(r.GetWallTime())%poller.MonitorInterval, log.GetPosition()
+	r.controlLoop.After(delay, func() { r.watchDataLoops(log, position) })
+	r.data.WatchWorkers(position-previousPosition >= minBusyBytes)
 }

@@ -32,6 +32,8 @@ type Poller struct {
 	loops []*loopTask
 	// workers has one element per loop and per Waiter that joins, so one that blocks leaves each of the others a worker.
 	workers []*worker
+	// busySignals passes from WatchWorkers to PaceRuntimeMonitor.
+	busySignals chan struct{}
 
 	mutex        sync.Mutex
 	readersByKey map[int32]*Reader
@@ -56,7 +58,7 @@ func New(clock func() time.Duration, workerCount int) (*Poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the event queue of the loops: %w", err)
 	}
-	p := &Poller{clock: clock, queue: queue, readersByKey: map[int32]*Reader{}, timerDeadline: eventloop.NoDeadline}
+	p := &Poller{clock: clock, queue: queue, busySignals: make(chan struct{}, 1), readersByKey: map[int32]*Reader{}, timerDeadline: eventloop.NoDeadline}
 	for range workerCount {
 		w, err := newWorker(p)
 		if err != nil {
