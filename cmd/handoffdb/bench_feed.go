@@ -15,7 +15,7 @@ func newBenchFeedCommand() *cobra.Command {
 	b := newBenchmark("feed", "Follow a part of a running cluster's feed, and compare it with the store", localcluster.DefaultPartitionCount, &options, bench.RunFeed)
 	flags := b.Flags()
 	flags.StringVar(&options.FeedName, "feed", "", "`name` of an existing feed of all keys")
-	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "how long the feed is followed after its initial scan")
+	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the run, including the initial scan")
 	flags.DurationVar(&options.SeriesInterval, "series-interval", time.Minute, "period of the time series; 0 records none")
 	flags.IntVar(&options.Shard.Index, "shard-index", 0, "index of this process among those that share the feed")
 	flags.IntVar(&options.Shard.Count, "shard-count", 1, "number of processes that share the feed")

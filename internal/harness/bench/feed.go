@@ -25,7 +25,7 @@ type FeedOptions struct {
 	FeedName string
 	// Shard selects one of Count contiguous key ranges with equal partition counts.
 	Shard workload.Shard
-	// Duration excludes the initial scan.
+	// Duration includes the initial scan.
 	Duration       time.Duration
 	SeriesInterval time.Duration
 }
@@ -55,15 +55,15 @@ func RunFeed(ctx context.Context, h *Harness, options FeedOptions) (*FeedReport,
 		return h.partitions[shardIndex*len(h.partitions)/options.Shard.Count].base
 	}
 	source := feedcheck.Source{FeedName: options.FeedName, Start: getBoundary(options.Shard.Index), End: getBoundary(options.Shard.Index + 1)}
-	report := &FeedReport{}
+	report, endTime := &FeedReport{}, time.Now().Add(options.Duration)
 	var intervalLag atomic.Pointer[workload.Histogram]
 	intervalLag.Store(workload.NewHistogram())
 	finish, err := h.followFeed(ctx, source, &report.FeedFigures, func(lag time.Duration) { intervalLag.Load().RecordDuration(lag) })
 	if err != nil {
 		return nil, err
 	}
-	h.logProgress("following the feed for %v", options.Duration)
-	for endTime := time.Now().Add(options.Duration); time.Now().Before(endTime); {
+	h.logProgress("following the feed for %v", time.Until(endTime).Round(time.Second))
+	for time.Now().Before(endTime) {
 		if err := wait.Sleep(ctx, min(cmp.Or(options.SeriesInterval, options.Duration), time.Until(endTime))); err != nil {
 			return nil, errors.Join(err, finish())
 		}

@@ -1,17 +1,26 @@
 package feedcheck
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/handoffdb/handoffdb/client"
 )
 
-// finishTimeout bounds the final comparison, and the deletion of the feed.
-const finishTimeout = 2 * time.Minute
+const (
+	// finishTimeout bounds the final comparison, and the deletion of the feed.
+	finishTimeout = 5 * time.Minute
+	// scanCount concurrent scans hide the round trips of a comparison with thousands of partitions.
+	scanCount = 32
+)
 
 // Follower keeps a Mirror of a key range of a running cluster.
 type Follower struct {
@@ -89,7 +98,34 @@ func (f *Follower) compareWithStore(ctx context.Context) error {
 	if err := f.readFeed(ctx, snapshot.GetTimestamp()); err != nil {
 		return err
 	}
-	return f.CompareRows(snapshot.Scan(ctx, f.source.Start, f.source.End))
+	var scans errgroup.Group
+	var rowCount atomic.Int64
+	bounds := f.divideRange()
+	for index, end := range bounds[1:] {
+		scans.Go(func() error {
+			count, err := f.countEqualRows(snapshot.Scan(ctx, bounds[index], end))
+			rowCount.Add(int64(count))
+			return err
+		})
+	}
+	if err := scans.Wait(); err != nil {
+		return err
+	}
+	return f.checkRowCount(int(rowCount.Load()))
+}
+
+// divideRange returns the bounds of up to scanCount adjacent ranges that cover the source. It samples keys in map order.
+func (f *Follower) divideRange() (bounds [][]byte) {
+	for key := range f.Rows {
+		if len(bounds) == scanCount-1 {
+			break
+		}
+		if key != string(f.source.Start) {
+			bounds = append(bounds, []byte(key))
+		}
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	return slices.Concat([][]byte{f.source.Start}, bounds, [][]byte{f.source.End})
 }
 
 func (f *Follower) deleteTemporaryFeed(ctx context.Context) error {

@@ -2,6 +2,7 @@
 package feedcheck
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 
@@ -75,18 +76,27 @@ func (m *Mirror) applyChange(change client.Change) error {
 
 // CompareRows returns an error unless stored yields exactly Rows.
 func (m *Mirror) CompareRows(stored iter.Seq2[client.Row, error]) error {
-	rowCount := 0
+	rowCount, err := m.countEqualRows(stored)
+	return cmp.Or(err, m.checkRowCount(rowCount))
+}
+
+// countEqualRows returns an error if stored yields a row that is not in Rows.
+func (m *Mirror) countEqualRows(stored iter.Seq2[client.Row, error]) (rowCount int, _ error) {
 	for row, err := range stored {
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if value, found := m.Rows[string(row.Key)]; !found || value != string(row.Value) {
-			return fmt.Errorf("key %q is %.80q in the store, but %.80q (found: %t) by the feed at %d", row.Key, row.Value, value, found, m.ResolvedTimestamp)
+			return 0, fmt.Errorf("key %q is %.80q in the store, but %.80q (found: %t) by the feed at %d", row.Key, row.Value, value, found, m.ResolvedTimestamp)
 		}
 		rowCount++
 	}
-	if rowCount != len(m.Rows) {
-		return fmt.Errorf("the store has %d rows, but the feed yields %d at %d", rowCount, len(m.Rows), m.ResolvedTimestamp)
+	return rowCount, nil
+}
+
+func (m *Mirror) checkRowCount(storedCount int) error {
+	if storedCount != len(m.Rows) {
+		return fmt.Errorf("the store has %d rows, but the feed yields %d at %d", storedCount, len(m.Rows), m.ResolvedTimestamp)
 	}
 	return nil
 }
