@@ -10,9 +10,8 @@ import (
 // changeBuffer is the changelog.Buffer of a Store.
 type changeBuffer struct{ store *Store }
 
-func (b changeBuffer) Set(key, value []byte)         { b.store.set(key, value) }
-func (b changeBuffer) DeleteSpan(span engine.Span)   { b.store.deleteSpan(span) }
-func (b changeBuffer) AddPendingBytes(byteCount int) { b.store.bufferedBytes += byteCount }
+func (b changeBuffer) Set(key, value []byte)       { b.store.set(key, value) }
+func (b changeBuffer) DeleteSpan(span engine.Span) { b.store.deleteSpan(span) }
 
 // GetResolvedTimestamp returns the timestamp up to which the change log is complete. It follows from the
 // applied entries alone, so it binds every later leader and both halves of a split.

@@ -18,13 +18,12 @@ const maxBlockBytes = 16 << 10
 // a record, so the headers differ between replicas, but their segments must be equal.
 const headerShareBytes = 16
 
-// Buffer is the write buffer of the partition's store.
+// Buffer is the write buffer of the partition's store. Unsaved records do not count toward its limit, or they would
+// double the rate of its flushes. That bounds them too, since each change repeats a buffered row, and each header an outcome.
 type Buffer interface {
 	// Set retains value.
 	Set(key, value []byte)
 	DeleteSpan(span engine.Span)
-	// AddPendingBytes counts writes that the next flush will add.
-	AddPendingBytes(byteCount int)
 }
 
 // Log is the change log of one replica. It is not safe for concurrent use.
@@ -76,17 +75,14 @@ func (l *Log) AddChange(header changes.Record, change *changes.Change) {
 	if header.Timestamp <= state.TrimmedTimestamp || !l.isSubscribed(change) {
 		return
 	}
-	addedBytes := 0
 	if count := len(l.unsaved); count == 0 || l.unsaved[count-1].TransactionID != header.TransactionID || len(l.unsaved[count-1].Body) >= maxBlockBytes {
 		header.Sequence, header.Body = state.NextSequence, nil
-		l.unsaved, addedBytes = append(l.unsaved, unsavedRecord{Record: header}), changes.MaxHeaderBytes
+		l.unsaved = append(l.unsaved, unsavedRecord{Record: header})
 	}
 	record, previousLength := &l.unsaved[len(l.unsaved)-1], len(l.bodies)
 	l.bodies = changes.AppendChange(l.bodies, change)
 	record.Body, record.lastSequence = l.bodies[previousLength-len(record.Body):], state.NextSequence
 	state.NextSequence++
-	addedBytes += len(l.bodies) - previousLength
-	l.buffer.AddPendingBytes(addedBytes)
 	l.addToSegment(uint64(len(l.bodies) - previousLength + headerShareBytes))
 }
 
