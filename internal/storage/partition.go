@@ -62,7 +62,7 @@ func (s *Store) newPartition(state *logpb.PartitionState, now time.Duration) *Pa
 		Outcomes: Outcomes{RetentionTickTime: now, keySpace: keys, state: state, maxUnfilteredTime: state.LatestStartTime},
 		Handoff:  Handoff{keySpace: keys, state: state},
 	}
-	p.Changes = changelog.New(state, changeBuffer{s}, keys.makeKey(kindChangeBlock, nil))
+	p.Changes = changelog.New(state, changeBuffer{s}, &s.changeArena, keys.makeKey(kindChangeBlock, nil))
 	p.Clock = Clock{state, &p.Prepared}
 	p.History = History{keys, state, &p.Clock, make(map[uint64]time.Duration)}
 	p.Rows = Rows{keySpace: keys, intents: &p.Intents, history: &p.History}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/storage/changelog"
 )
 
 // maxDeferredFactor bounds, as a multiple of the buffer's limit, the writes that
@@ -27,7 +28,8 @@ type Store struct {
 	readBytes int
 	clock     readClock
 
-	writes writeTable
+	writes      writeTable
+	changeArena changelog.Arena
 	// rowKey is the result of formatRowKey.
 	rowKey []byte
 	// bufferedBytes were added since the last flush, which left deferredBytes.

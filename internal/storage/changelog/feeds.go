@@ -57,7 +57,7 @@ func (l *Log) ApplyCatalog(catalog *api.FeedCatalog) {
 		}
 	}
 	if l.IsEnabled() && len(registrations) == 0 {
-		l.unsaved, l.bodies = nil, nil
+		l.unsaved = nil
 		l.deleteBlocksBefore(endPosition)
 	}
 	if !l.IsEnabled() || len(registrations) == 0 {

@@ -21,7 +21,7 @@ const headerShareBytes = 16
 // Buffer is the write buffer of the partition's store. Unsaved records do not count toward its limit, or they would
 // double the rate of its flushes. That bounds them too, since each change repeats a buffered row, and each header an outcome.
 type Buffer interface {
-	// Set retains value.
+	// Set copies key and value.
 	Set(key, value []byte)
 	DeleteSpan(span engine.Span)
 }
@@ -31,12 +31,11 @@ type Log struct {
 	// Log changes only ChangeLog of partition.
 	partition *logpb.PartitionState
 	buffer    Buffer
+	arena     *Arena
 	keyPrefix []byte
 
 	// unsaved holds the records since the last flush, in the order applied. Their bodies are never overwritten.
 	unsaved []unsavedRecord
-	// bodies ends with the body of the last unsaved record.
-	bodies []byte
 	// savedClock bounds the timestamps in the engine.
 	savedClock int64
 	// reportedTimestamp is the highest resolved timestamp of a read.
@@ -59,8 +58,8 @@ func (r *unsavedRecord) getLastPosition() changes.Position {
 }
 
 // New returns the log whose blocks are stored under keyPrefix.
-func New(partition *logpb.PartitionState, buffer Buffer, keyPrefix []byte) Log {
-	return Log{partition: partition, buffer: buffer, keyPrefix: slices.Clip(keyPrefix), savedClock: partition.Clock}
+func New(partition *logpb.PartitionState, buffer Buffer, arena *Arena, keyPrefix []byte) Log {
+	return Log{partition: partition, buffer: buffer, arena: arena, keyPrefix: slices.Clip(keyPrefix), savedClock: partition.Clock}
 }
 
 // IsEnabled reports whether a feed is registered.
@@ -75,31 +74,33 @@ func (l *Log) AddChange(header changes.Record, change *changes.Change) {
 	if header.Timestamp <= state.TrimmedTimestamp || !l.isSubscribed(change) {
 		return
 	}
-	if count := len(l.unsaved); count == 0 || l.unsaved[count-1].TransactionID != header.TransactionID || len(l.unsaved[count-1].Body) >= maxBlockBytes {
+	arena := l.arena
+	if count := len(l.unsaved); !arena.reserveChange(l, change) || count == 0 || l.unsaved[count-1].TransactionID != header.TransactionID || len(l.unsaved[count-1].Body) >= maxBlockBytes {
 		header.Sequence, header.Body = state.NextSequence, nil
 		l.unsaved = append(l.unsaved, unsavedRecord{Record: header})
 	}
-	record, previousLength := &l.unsaved[len(l.unsaved)-1], len(l.bodies)
-	l.bodies = changes.AppendChange(l.bodies, change)
-	record.Body, record.lastSequence = l.bodies[previousLength-len(record.Body):], state.NextSequence
+	record, previousLength := &l.unsaved[len(l.unsaved)-1], len(arena.chunk)
+	arena.chunk = changes.AppendChange(arena.chunk, change)
+	record.Body, record.lastSequence = arena.chunk[previousLength-len(record.Body):], state.NextSequence
 	state.NextSequence++
-	l.addToSegment(uint64(len(l.bodies) - previousLength + headerShareBytes))
+	l.addToSegment(uint64(len(arena.chunk) - previousLength + headerShareBytes))
 }
 
 // SaveRecords is part of a flush.
 func (l *Log) SaveRecords(resolvedTimestamp int64) {
 	slices.SortFunc(l.unsaved, compareRecords)
-	var block []byte
+	arena := l.arena
 	for index := range l.unsaved {
 		record := &l.unsaved[index]
-		block = changes.AppendRecord(block, &record.Record)
+		arena.block = changes.AppendRecord(arena.block, &record.Record)
 		isNextAdjacent := index+1 < len(l.unsaved) && record.Timestamp > l.savedClock && l.unsaved[index+1].Timestamp <= resolvedTimestamp
-		if !isNextAdjacent || len(block) >= maxBlockBytes {
-			l.buffer.Set(record.getLastPosition().AppendKey(l.keyPrefix), slices.Clone(block))
-			block = block[:0]
+		if !isNextAdjacent || len(arena.block) >= maxBlockBytes {
+			arena.key = record.getLastPosition().AppendKey(append(arena.key[:0], l.keyPrefix...))
+			l.buffer.Set(arena.key, arena.block)
+			arena.block = arena.block[:0]
 		}
 	}
-	l.unsaved, l.bodies, l.savedClock = nil, nil, l.partition.Clock
+	l.unsaved, l.savedClock = nil, l.partition.Clock
 }
 
 // endPosition follows every change.
