@@ -165,3 +165,34 @@ func TestFollowerServesNamedSnapshotOnlyWithAllItsCommits(t *testing.T) {
 		s.RequireMaxDuration("read beside two silent followers", 3*time.Second, readRepeatedly)
 	})
 }
+
+func TestWrongClockDoesNotMoveTimeOfNamedSnapshot(t *testing.T) {
+	t.Parallel()
+	config := sim.NewScriptConfig()
+	config.ClampsClocks = true
+	sim.RunScriptSeeds(t, config, 6, func(s *sim.Script) {
+		s.TransferLeader(api.MetadataPartitionID, 1)
+		s.TransferLeader(1, 1)
+		s.SleepFor(2 * time.Second)
+		for _, machine := range s.Machines {
+			machine.ClockOffset = 0
+		}
+		s.GetMachine(1).ClockOffset = sim.DrawElement(s.Scheduler, -time.Hour, time.Hour)
+		s.PutValue(sim.FirstKey, "opening")
+		at := time.Unix(0, s.GetWallTimeAt(0)).Add(5 * time.Second)
+		createNamedSnapshot(s, client.NamedSnapshotConfig{Name: "day", At: at})
+		reader := s.Control.StartTask(func() error {
+			snapshot, err := s.Store.OpenNamedSnapshot(s.NewContext(), "day", nil, nil)
+			if err == nil {
+				_, _, err = snapshot.Get(s.NewContext(), sim.FirstKey)
+			}
+			return err
+		})
+		s.SleepFor(4 * time.Second)
+		s.PutValue(sim.FirstKey, "closing")
+		s.SleepFor(2 * time.Second)
+		s.PutValue(sim.FirstKey, "late")
+		s.RequireSuccess("read at the snapshot's time", s.WaitForTask("the reader", reader))
+		s.RequireValue(openNamedSnapshot(s, "day"), sim.FirstKey, "closing")
+	})
+}
