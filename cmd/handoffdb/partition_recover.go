@@ -225,6 +225,9 @@ func (r recoveryReport) printTransactions(output io.Writer) {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n",
 			quoteIfNeeded(span.partition.Start), quoteIfNeeded(span.partition.End), formatTimeBound(span.CommittedAfter), formatTimeBound(span.StartedBefore), span.Reason)
 	}
+	if len(r.UnlistedSpans) > 0 {
+		fmt.Fprintln(output, "If the cluster has an archive, that holds those transactions, apart from its lag. See \"handoffdb backup archive --help\".")
+	}
 }
 
 // describeCommits says what is known of the acknowledged commits of a partition.

@@ -55,7 +55,7 @@ func (p *Plan) precedesEarlierLoss(record *api.IncompleteTransaction) bool {
 		case record.State == api.CommittedState:
 			return record.Timestamp <= partition.LossPeriod.ResumedClock
 		default:
-			return record.State == api.DiscardedState || api.TransactionID(record.Id).StartTime() < partition.LostBefore
+			return record.State == api.DiscardedState || api.FindLossCount(record, id) < partition.GetLossCount()
 		}
 	})
 }

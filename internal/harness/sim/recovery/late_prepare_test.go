@@ -49,3 +49,19 @@ func TestSecondReadListsPreparedPaymentOfFastClient(t *testing.T) {
 		s.RequireReportedStates(plan, id, map[uint64]string{1: "prepared"})
 	})
 }
+
+func TestRepeatedReportListsPreparedPaymentOfFastClient(t *testing.T) {
+	t.Parallel()
+	sim.RunDisjointScript(t, func(s *sim.Script) {
+		id, commit, holder := loseVote(s, time.Hour)
+		plan := planRecovery(s)
+		outcomes := s.WithholdOutcomes(1)
+		holder.Rollback()
+		s.RequireSuccess("commit", s.WaitForTask("commit", commit))
+		s.RequireSuccess("recover", unsaferecovery.NewRunner(s.Admin).RecoverPartitions(s.NewContext(), plan))
+		repeated, err := unsaferecovery.NewRunner(s.Admin).RepeatReport(s.NewContext())
+		s.RequireSuccess("repeat the report", err)
+		s.Network.RemoveFilter(outcomes)
+		s.RequireReportedStates(repeated, id, map[uint64]string{1: "prepared"})
+	})
+}
