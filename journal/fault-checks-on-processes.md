@@ -42,7 +42,7 @@ The longer pauses are within the documented 700 ms, and their cause was not soug
 | `partition recover` with five voters | The commit was on nodes 1 to 3, and nodes 1 and 2 were lost. It was kept with the disk of node 3 intact. With that disk empty or lost, the report said `may be lost`. With it rolled back, the commit was gone, and the report said `kept, unless a disk of nodes 3,4,5 is old` |
 | Stop receipts | A second node dead, empty, rolled back or stopped too, a power loss of all others, and a return on the disk of an earlier stop. Also 19 stops among three concurrent faults |
 | The log | Kills, power losses, frozen file systems, full disks, and two runs under the race detector. Frozen disks delayed a commit by at most 1.5 s, and by 1.8 s with 702112f |
-| Damage after a kill | A flipped or erased block in the middle stopped all six starts. In the last written block it stopped four of six. The other two started, as they should if that block was the trailer or unacknowledged, which the check did not establish |
+| Damage after a kill | A flipped or erased block in the middle stopped all six starts. In the last written block it stopped four of six. The other two started, as they should if that block was the trailer or unacknowledged, which a [later check](unnoticed-damage.md) established |
 | Upgrades | Six nodes in three regions from 702112f, one at a time, and two nodes of each build under cuts, kills and old disks. The client was that of 702112f |
 | CPU starvation | 4 to 40 busy loops beside one of three nodes, and sometimes a kill of another. With 16 or more, that node had shed all its leaders in each of five cases |
 | Leases | 2,116 idle transactions committed through switches, splits, moves, drains and SIGTERM. Under kills, pauses and cuts, only failovers aborted any |
@@ -53,7 +53,7 @@ The longer pauses are within the documented 700 ms, and their cause was not soug
 
 - `damageLastWrite` also removes `wal/TRAILER`. A power loss can do that, and it replaces the clearing of the trailer in the segment.
 - `cloneAfterKill` also copies that file, which a kill keeps. Its assertions are unchanged, and a second test covers the direct writer.
-- `stallDisk` also delays `io_submit`. That blocks the submission, as a frozen file system does. Neither delays the completion of a submitted write, which remains untested on processes.
+- `stallDisk` also delays `io_submit`. That blocks the submission, as a frozen file system does. Neither delays the completion of a submitted write, which `TestPowerLossAfterStalledWrites` does.
 
 ## Not tried
 

@@ -29,7 +29,7 @@ splits, process epochs and responses to a collector's previous process are not m
 ## Not verified
 
 **A second disk.** Replies must also restore the counts of the other voters, or a later loss erases a synced count.
-The variant `SECOND_DISK` found no error in 228 million states with hash compaction, but ran out of 9 GB. Its planted bug was not found in 165 million either.
+The variant `SECOND_DISK` found no error in 228 million states with hash compaction, but ran out of 9 GB. Its planted bug was not found in as many either, so that search proves little.
 
 ## Changes of voters
 

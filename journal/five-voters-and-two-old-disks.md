@@ -17,7 +17,7 @@ Nodes 2 to 5 start with the same bytes and receive the same messages in both run
 A commit quorum of four would put the commit on a third of those disks, but two failures would then stop the partition.
 A witness outside the five would have to take part in every commit, as a sixth voter.
 
-`model/five_voters.pml` has both horns. `BUG_VOTER_OMITTED` loses the commit: two nodes are rolled back, and one recovers from the other. Asking all voters
+`model/five_voters.pml` has both rules. `BUG_VOTER_OMITTED` loses the commit: two nodes are rolled back, and one recovers from the other. Asking all voters
 passes with the same faults (`TWO_OLD_DISKS`, 35,463 states), and violates availability (`BUG_ALL_VOTERS_ASKED`).
 
 Refusing the omission beside a *detected* loss was rejected. It would stop the partition for one dead node and one old disk, which five voters must
@@ -30,7 +30,8 @@ while the fifth was down let it allocate a partition ID twice. The three voters 
 
 Such a cluster needs the dead node, or an operator, for its other partitions anyway. Its metadata partition therefore asks all voters now. Stop receipts do not
 need the omission: the other three or four voters keep serving, and demote the absent one. The cost is that splits and joins wait for the same
-`partition recover` as the payments. `TestMetadataOfThreeReplicaClusterWaitsForAllVoters` fails without the rule.
+`partition recover` as the payments. `TestMetadataOfThreeReplicaClusterWaitsForAllVoters` fails without the rule. Real processes returned the ID 17 twice
+before it, and an error with it.
 
 ## The return of the omitted voter could report nothing
 
@@ -38,6 +39,7 @@ If the rollback also undid the votes for node 1, node 4 or 5 could lead the same
 the same positions. In 8 of 30 seeds node 1 rejoined with other rows, and nothing was reported.
 
 With five replicas, each one now logs a point in its first term after any member's recovery. `TestOmittedVoterReportsDivergenceWithinOneTerm` passed 100 seeds.
+Three runs of each build on real processes served the old row and then reported the loss. None of them ended in the same term.
 
 By reading, a coincidence remains: the old branch has applied exactly up to the first entry of the new leader's term, in that term, and the new branch has
 earlier entries that the old one lacks. A voter that has the entry but not its commit has no evidence at all.

@@ -44,4 +44,5 @@ After a loss, a gateway's commit that adds such a partition takes two replicatio
 - Its first checker forbade every second execution of a lost vote. A copy of a detached commit may take effect as a whole if the home had no record, since no answer precedes it.
 - The repetition of one-shot commits first missed routes that lacked a split too. It then covered transactions that were open during the loss, which must end with an error; two existing tests showed that.
 - The recovery's second read omitted a prepared payment of a fast client. It now uses the record's counts (`TestSecondReadListsPreparedPaymentOfFastClient`).
+- `partition recover --report` omitted it too, by its start time, and now also uses the counts (`TestRepeatedReportListsPreparedPaymentOfFastClient`).
 - A commit without participants panicked for one revision, because `TestSeeds` had not been run.

@@ -40,7 +40,7 @@ Both overloads outlasted their splits, so their slowest commits took 30 s. The f
 A sole node with overwritten rows in several tables got one flipped bit in a table or blob file, 109 times. It refused 34 starts. After each other start came
 `check replicas`, and then point reads, a scan, a reverse scan, or 64 MiB of writes and point reads. The check reported 33 damages, and the node survived it each time.
 It exited at the later requests in 22 of those. No answer was wrong. In the other 42 cases neither the check nor the reads met the damage. Two thirds of the
-large values were overwritten ones, but it was not established that each of those bits was in such a value.
+large values were overwritten ones, and a [later check](unnoticed-damage.md) located such bits.
 
 ## The adapted tests
 
