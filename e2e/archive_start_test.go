@@ -18,12 +18,15 @@ func TestRepeatedArchiveStartMakesEarlierCommitsRestorable(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		// lostPattern matches the files that are deleted before the second start.
 		lostPattern string
-		addsKey     bool
+		// awaitsUpload lets the running tasks write to the emptied destination, as they can in S3.
+		addsKey, awaitsUpload, keepsBase bool
 	}{
 		"intact":             {},
 		"emptied":            {lostPattern: "*"},
 		"emptied, other key": {lostPattern: "*", addsKey: true},
 		"lost manifests":     {lostPattern: "*/manifests"},
+		"lost label":         {lostPattern: "archive.json", keepsBase: true},
+		"emptied, in use":    {lostPattern: "[^.]*", awaitsUpload: true},
 		"lost pieces":        {lostPattern: "*/base/0"},
 		"lost generation":    {lostPattern: "*/generation"},
 		"lost changes":       {lostPattern: "*/log/0/*"},
@@ -38,6 +41,9 @@ func TestRepeatedArchiveStartMakesEarlierCommitsRestorable(t *testing.T) {
 					require.NoError(t, os.Rename(path, filepath.Join(t.TempDir(), "lost")))
 				}
 			}
+			if testCase.awaitsUpload {
+				c.waitUntilArchived(time.Now())
+			}
 			var flags []string
 			if testCase.addsKey {
 				flags = []string{"--key-file", filepath.Join(t.TempDir(), "key")}
@@ -45,7 +51,7 @@ func TestRepeatedArchiveStartMakesEarlierCommitsRestorable(t *testing.T) {
 			}
 			c.commitRows(rows{"alice": "2", "zoe": "0"})
 			second := c.runArchiveCommand("start", destination, flags...)
-			require.Equal(t, testCase.lostPattern != "", second.BaseTime.After(first.BaseTime), "whether start took a new base copy")
+			require.Equal(t, testCase.lostPattern != "" && !testCase.keepsBase, second.BaseTime.After(first.BaseTime), "whether start took a new base copy")
 			c.requireLatestRestore(destination, flags...)
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -98,7 +99,8 @@ func OpenForWriting(ctx context.Context, location *api.ArchiveLocation, scratchD
 }
 
 // Initialize makes an empty destination the archive of the cluster with identity, or checks that it already is.
-func Initialize(ctx context.Context, location *api.ArchiveLocation, identity api.ClusterIdentity) error {
+// If isInUse, the cluster is archiving there. Its tasks refill an emptied destination, which then lacks the label.
+func Initialize(ctx context.Context, location *api.ArchiveLocation, identity api.ClusterIdentity, isInUse bool) error {
 	a, err := newArchive(location, "")
 	if err != nil {
 		return err
@@ -107,14 +109,15 @@ func Initialize(ctx context.Context, location *api.ArchiveLocation, identity api
 	if err != nil {
 		return err
 	}
-	if len(names) > 0 {
+	needsLabel := len(names) == 0 || isInUse && !slices.Contains(names, LabelName)
+	if !needsLabel {
 		if _, err := OpenForWriting(ctx, location, "", identity); errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s holds %.100q, expected an archive or an empty destination", location.Destination, names[0])
 		} else if err != nil {
 			return err
 		}
 	}
-	if err := a.store.Initialize(); err != nil || len(names) > 0 {
+	if err := a.store.Initialize(); err != nil || !needsLabel {
 		return err
 	}
 	upload, err := a.store.StartUpload()

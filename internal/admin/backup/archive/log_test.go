@@ -12,7 +12,7 @@ import (
 
 func createArchive(t *testing.T) *Archive {
 	location := &api.ArchiveLocation{Destination: t.TempDir()}
-	require.NoError(t, Initialize(t.Context(), location, "cluster"))
+	require.NoError(t, Initialize(t.Context(), location, "cluster", false))
 	a, err := Open(t.Context(), location, "")
 	require.NoError(t, err)
 	return a

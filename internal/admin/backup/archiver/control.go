@@ -48,7 +48,7 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 	for _, step := range []func() error{
 		func() error { return c.Cluster.ReadMessage(ctx, admin.ArchiveKey, record) },
 		checkDestination,
-		func() error { return archive.Initialize(ctx, location, c.Cluster.GetClusterIdentity()) },
+		func() error { return archive.Initialize(ctx, location, c.Cluster.GetClusterIdentity(), record.IsRunning) },
 		func() error { return c.probeNodes(ctx, location) },
 	} {
 		if err := step(); err != nil {
@@ -63,7 +63,7 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 			// The destination may have changed in any way since the stop.
 			record.Reset()
 		}
-		// Initialize accepts another key only if the destination was emptied.
+		// Initialize accepts another key only if the destination has lost its label.
 		if !proto.Equal(record.Location, location) {
 			record.Location, record.FeedName, record.Generation = location, newFeedName(), nil
 			forgetBases(record)
