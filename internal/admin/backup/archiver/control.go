@@ -48,7 +48,9 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 	for _, step := range []func() error{
 		func() error { return c.Cluster.ReadMessage(ctx, admin.ArchiveKey, record) },
 		checkDestination,
-		func() error { return archive.Initialize(ctx, location, c.Cluster.GetClusterIdentity(), record.IsRunning) },
+		func() error {
+			return archive.Initialize(ctx, location, c.Cluster.GetClusterIdentity(), record.IsRunning)
+		},
 		func() error { return c.probeNodes(ctx, location) },
 	} {
 		if err := step(); err != nil {

@@ -118,7 +118,11 @@ func (d *jsonDecoder) readMember(name string, isBase64 bool) ([]byte, error) {
 	case value.Kind() != '"':
 		return nil, fmt.Errorf("%s is %.60q, expected a string", name, []byte(value))
 	}
-	content, err := jsontext.AppendUnquote(nil, value)
+	// ReadValue has validated the string.
+	content := bytes.Clone(value[1 : len(value)-1])
+	if bytes.IndexByte(content, '\\') >= 0 {
+		content, err = jsontext.AppendUnquote(content[:0], value)
+	}
 	if err == nil && isBase64 {
 		return decodeBase64(name, content)
 	}
