@@ -24,7 +24,10 @@ func (s *Server) prepareBackups() error {
 	return os.RemoveAll(s.directory.GetScratchPath())
 }
 
-func (s *Server) countCommits() uint64 { return s.node.GetMetrics().Get(metrics.Commits) }
+func (s *Server) countCommits() uint64 {
+	counters := s.node.GetMetrics()
+	return counters.Get(metrics.Commits) + counters.Get(metrics.Prepares)
+}
 
 func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec, report tasks.ReportFunc) (err error) {
 	scratchPath := s.directory.GetScratchPath()

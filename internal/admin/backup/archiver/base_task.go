@@ -22,7 +22,7 @@ type BaseCopier struct {
 	Cluster     *admin.Admin
 	Database    *client.Client
 	Destination *archive.Archive
-	// CountCommits returns how many transactions the node has committed as a leader.
+	// CountCommits returns how many transactions the node has committed or prepared as a leader.
 	CountCommits func() uint64
 }
 

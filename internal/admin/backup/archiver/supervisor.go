@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -16,16 +17,22 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 )
 
-// nodeTimeout is the silence after which a node's shards move. It adds to the lag when a node fails.
-const nodeTimeout = 1500 * time.Millisecond
+const (
+	// nodeTimeout is the silence after which a node's shards move. It adds to the lag when a node fails.
+	nodeTimeout = 1500 * time.Millisecond
+	// maxCheckpointRate bounds the incomplete base copies that all shards together store per second. Those
+	// are commits of the metadata partition's leader, whose own base tasks would otherwise yield to them.
+	maxCheckpointRate, maxCheckpointBurst = busyCommitRate / 5, 8
+)
 
 // supervisor keeps the tasks of one generation running, and collects their progress.
 type supervisor struct {
-	cluster    *admin.Admin
-	logger     *slog.Logger
-	record     *api.ArchiveRecord
-	nodeIDs    []uint64
-	dispatcher *tasks.Dispatcher
+	cluster     *admin.Admin
+	logger      *slog.Logger
+	record      *api.ArchiveRecord
+	nodeIDs     []uint64
+	dispatcher  *tasks.Dispatcher
+	checkpoints *rate.Limiter
 	// ctx is that of the tasks.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -41,6 +48,7 @@ type supervisor struct {
 // startSupervisor asks only the local node for the members, since another may be silent.
 func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Logger, localID uint64, status *admin.BackupStatus) (s *supervisor, err error) {
 	s = &supervisor{cluster: cluster, logger: logger, record: status.Record, dispatcher: tasks.NewDispatcher(cluster.GetRouter(), nodeTimeout)}
+	s.checkpoints = rate.NewLimiter(maxCheckpointRate, maxCheckpointBurst)
 	routes, err := cluster.GetRouter().CallNode(ctx, localID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}}}, admin.NodeTimeout)
 	if err != nil {
 		return nil, err
@@ -173,7 +181,7 @@ func (s *supervisor) runBaseTask(shard uint32) {
 					progress.BaseTimestamp = archive.GetBaseTimestamp(base)
 				}
 			})
-			if !base.IsComplete {
+			if !base.IsComplete && s.checkpoints.Allow() {
 				// Without it, the next Coordinator only repeats more pieces.
 				_ = storeMessage(s.ctx, s.cluster, key, base)
 			}
