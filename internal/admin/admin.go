@@ -39,7 +39,16 @@ type Admin struct {
 
 // Connect contacts the cluster at config.Endpoints.
 func Connect(ctx context.Context, config client.Config) (*Admin, error) {
-	routes, err := router.Connect(ctx, config.Endpoints, config.TLS, config.ClusterIdentity)
+	return connectWithQuery(ctx, config, &api.GetRoutes{})
+}
+
+// ConnectToMetadata is Connect for a short use of the metadata partition. It fetches no other route in advance.
+func ConnectToMetadata(ctx context.Context, config client.Config) (*Admin, error) {
+	return connectWithQuery(ctx, config, &api.GetRoutes{PartitionId: api.MetadataPartitionID})
+}
+
+func connectWithQuery(ctx context.Context, config client.Config, query *api.GetRoutes) (*Admin, error) {
+	routes, err := router.ConnectWithQuery(ctx, config.Endpoints, config.TLS, config.ClusterIdentity, query)
 	if err != nil {
 		return nil, err
 	}

@@ -109,6 +109,11 @@ type Router struct {
 // platform of ctx. It fails once every endpoint has failed. identity, if not
 // empty, is the expected one.
 func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, identity api.ClusterIdentity) (*Router, error) {
+	return ConnectWithQuery(ctx, endpoints, tlsConfig, identity, &api.GetRoutes{})
+}
+
+// ConnectWithQuery is Connect with the routes that query selects.
+func ConnectWithQuery(ctx context.Context, endpoints []string, tlsConfig *tls.Config, identity api.ClusterIdentity, query *api.GetRoutes) (*Router, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("no endpoints are configured")
 	}
@@ -129,7 +134,7 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, ide
 	r.permits = permits.NewTable(r.background, r.platform, r.network, permitRoutes{r})
 	var err error
 	if r.pin, err = r.network.PinCluster(ctx, endpoints, identity); err == nil {
-		err = r.fetchFromAny(ctx, endpoints, &api.GetRoutes{})
+		err = r.fetchFromAny(ctx, endpoints, query)
 	}
 	if err != nil {
 		r.Close()

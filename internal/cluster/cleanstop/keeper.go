@@ -96,7 +96,7 @@ func (k *keeper) disconnect() {
 // pollRecords registers the process if necessary, and publishes the receipts of absentIDs.
 func (k *keeper) pollRecords(ctx context.Context, memberIDs, absentIDs []uint64) (err error) {
 	if k.cluster == nil {
-		if k.cluster, err = admin.Connect(ctx, k.GetClientConfig()); err != nil {
+		if k.cluster, err = admin.ConnectToMetadata(ctx, k.GetClientConfig()); err != nil {
 			return err
 		}
 	}

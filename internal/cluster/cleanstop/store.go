@@ -35,7 +35,7 @@ func StoreReceipt(ctx context.Context, config Config) (replicaCount int, err err
 	if replicaCount = len(receipt.Load().Replicas); replicaCount == 0 {
 		return 0, nil
 	}
-	cluster, err := admin.Connect(ctx, config.GetClientConfig())
+	cluster, err := admin.ConnectToMetadata(ctx, config.GetClientConfig())
 	if err != nil {
 		return 0, err
 	}
