@@ -15,12 +15,15 @@ import (
 
 // Directory changes spread from node to node: a ping shows that its sender's
 // directory differs, and the receiver pulls what changed. No node is in charge,
-// so routes keep spreading whichever nodes are down.
+// so routes keep spreading whichever nodes are down. Every peer reports every change, and the
+// loss of a zone changes all descriptors, so many are listed in a summary and fetched from one peer.
 
 const (
 	// maxUpdateEntries bounds one directory update, and so the time that it occupies
 	// the control loop.
 	maxUpdateEntries = 1024
+	// maxDirectCount is the number of descriptors up to which an update has no summary, which costs a round trip.
+	maxDirectCount = 16
 	// catchUpDelay is how long a node waits for the directories to become equal by
 	// other means before it pages through a peer's, and how long it waits for a page.
 	catchUpDelay = time.Second
@@ -45,7 +48,13 @@ type gossipCursor struct {
 	// catchUpTime is when paging may begin, or 0 while the cursor is within one
 	// update of peerVersion.
 	catchUpTime time.Duration
+	// pullTime is when the unanswered pull was sent, or 0.
+	pullTime time.Duration
+	// requestedGenerations holds, by partition ID, the descriptors that this pull names.
+	requestedGenerations map[uint64]uint64
 }
+
+func (c *gossipCursor) endPull() { c.pullTime, c.requestedGenerations = 0, nil }
 
 func (c *gossipCursor) isFarBehind() bool { return c.version+maxUpdateEntries < c.peerVersion }
 
@@ -130,16 +139,19 @@ func (n *Node) pullDirectory(nodeID uint64, ping *peerpb.Ping) {
 	if _, digest := n.directory.GetVersion(); digest == ping.DirectoryDigest {
 		cursor.version = max(cursor.version, ping.DirectoryVersion)
 	}
-	cursor.peerVersion = ping.DirectoryVersion
+	// A peer that has not echoed a later ping may still answer. Repeated pulls would add to its delay.
+	if cursor.peerVersion = ping.DirectoryVersion; time.Duration(ping.EchoTime) >= cursor.pullTime {
+		cursor.endPull()
+	}
 	switch {
 	case !cursor.isFarBehind():
-		if cursor.catchUpTime = 0; cursor.version < cursor.peerVersion {
-			n.sendDirectoryPull(nodeID, cursor.version)
+		if cursor.catchUpTime = 0; cursor.version < cursor.peerVersion && cursor.pullTime == 0 {
+			n.pullSummary(nodeID, cursor.version)
 		}
 	case cursor.catchUpTime == 0:
 		// After a restart of either node, they usually differ only in recent changes.
 		cursor.catchUpTime = now + catchUpDelay
-		n.sendDirectoryPull(nodeID, cursor.peerVersion-maxUpdateEntries)
+		n.pullSummary(nodeID, cursor.peerVersion-maxUpdateEntries)
 	case now >= cursor.catchUpTime && now >= n.gossip.catchUpDeadline:
 		n.pullNextPage(nodeID, cursor)
 	}
@@ -147,11 +159,51 @@ func (n *Node) pullDirectory(nodeID uint64, ping *peerpb.Ping) {
 
 func (n *Node) pullNextPage(nodeID uint64, cursor *gossipCursor) {
 	n.gossip.catchUpPeerID, n.gossip.catchUpDeadline = nodeID, n.loop.Now()+catchUpDelay
-	n.sendDirectoryPull(nodeID, cursor.version)
+	n.pullSummary(nodeID, cursor.version)
 }
 
-func (n *Node) sendDirectoryPull(nodeID, version uint64) {
-	n.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_DirectoryPull{DirectoryPull: &peerpb.DirectoryPull{Version: version}}})
+func (n *Node) pullSummary(nodeID, version uint64) {
+	n.sendDirectoryPull(nodeID, &peerpb.DirectoryPull{Version: version, AcceptsSummary: true})
+}
+
+func (n *Node) sendDirectoryPull(nodeID uint64, pull *peerpb.DirectoryPull) {
+	n.gossip.cursors[nodeID].pullTime = n.loop.Now()
+	n.sendToPeer(nodeID, env.ClassData, &peerpb.PeerMessage{Body: &peerpb.PeerMessage_DirectoryPull{DirectoryPull: pull}})
+}
+
+// pullMissingDescriptors reports whether the directory has all that the summary of update lists. It requests the
+// others, except those that another peer is sending. The answer advances cursor only if none was omitted.
+func (n *Node) pullMissingDescriptors(nodeID uint64, cursor *gossipCursor, update *peerpb.DirectoryUpdate) (isComplete bool) {
+	summary := update.Summary
+	missingIndexes := n.directory.ListMissingIndexes(summary)
+	if len(missingIndexes) == 0 {
+		return true
+	}
+	var pending []*gossipCursor
+	for id, other := range n.gossip.cursors {
+		if other.requestedGenerations != nil && n.view[id].IsReachable && !n.gossip.isPaging(nodeID, cursor) {
+			pending = append(pending, other)
+		}
+	}
+	requested := map[uint64]uint64{}
+	pull := &peerpb.DirectoryPull{Incarnation: update.Incarnation, Version: update.FirstVersion, LastVersion: update.LastVersion}
+	for _, index := range missingIndexes {
+		id, generation := summary.PartitionIds[index], summary.Generations[index]
+		if slices.ContainsFunc(pending, func(other *gossipCursor) bool { return other.requestedGenerations[id] >= generation }) {
+			pull.LastVersion = pull.Version
+		} else {
+			pull.PartitionIds, requested[id] = append(pull.PartitionIds, id), generation
+		}
+	}
+	if len(pull.PartitionIds) > 0 {
+		cursor.requestedGenerations = requested
+		n.sendDirectoryPull(nodeID, pull)
+	}
+	return false
+}
+
+func (g *gossip) isPaging(nodeID uint64, cursor *gossipCursor) bool {
+	return cursor.isFarBehind() && nodeID == g.catchUpPeerID
 }
 
 func (n *Node) sendDirectoryUpdate(nodeID uint64, class env.Class, update *peerpb.DirectoryUpdate) {
@@ -159,8 +211,21 @@ func (n *Node) sendDirectoryUpdate(nodeID uint64, class env.Class, update *peerp
 }
 
 func (n *Node) handleDirectoryPull(nodeID uint64, pull *peerpb.DirectoryPull) {
+	if len(pull.PartitionIds) > 0 {
+		update := &peerpb.DirectoryUpdate{Incarnation: pull.Incarnation, FirstVersion: pull.Version, LastVersion: pull.LastVersion}
+		for _, id := range pull.PartitionIds {
+			// One that has been replaced since is covered by a later version.
+			if route := n.directory.GetRoute(id); route != nil {
+				update.Partitions = append(update.Partitions, route.Partition)
+			}
+		}
+		n.sendDirectoryUpdate(nodeID, env.ClassData, update)
+		return
+	}
 	update := n.directory.ListChanges(pull.Version, maxUpdateEntries)
-	update.Incarnation = n.detector.Self.Incarnation
+	if update.Incarnation = n.detector.Self.Incarnation; pull.AcceptsSummary && len(update.Partitions) > maxDirectCount {
+		update.Summary, update.Partitions = directory.Summarize(update.Partitions), nil
+	}
 	n.sendDirectoryUpdate(nodeID, env.ClassData, update)
 }
 
@@ -176,10 +241,13 @@ func (n *Node) handleDirectoryUpdate(nodeID uint64, update *peerpb.DirectoryUpda
 		n.applyMembership(0)
 	}
 	cursor := n.gossip.cursors[nodeID]
-	if cursor == nil || cursor.incarnation != update.Incarnation || cursor.version < update.FirstVersion || cursor.version >= update.LastVersion {
+	if cursor == nil || cursor.incarnation != update.Incarnation {
 		return
 	}
-	if cursor.version = update.LastVersion; cursor.isFarBehind() && nodeID == n.gossip.catchUpPeerID {
+	if cursor.endPull(); !n.pullMissingDescriptors(nodeID, cursor, update) || cursor.version < update.FirstVersion || cursor.version >= update.LastVersion {
+		return
+	}
+	if cursor.version = update.LastVersion; n.gossip.isPaging(nodeID, cursor) {
 		n.pullNextPage(nodeID, cursor)
 	}
 }

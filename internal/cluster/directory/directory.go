@@ -3,8 +3,9 @@
 // order. A Directory is safe for concurrent use, and its results are immutable.
 //
 // A descriptor is part of its partition's replicated state, and copies spread by gossip: a
-// ping carries a hash of the sender's directory, and the receiver pulls what has changed. Any
-// node therefore answers route lookups. Leaders are not gossiped; clients ask the nodes for them.
+// ping carries a hash of the sender's directory, and the receiver pulls a summary of what has
+// changed, and then the descriptors that it lacks. Any node therefore answers route lookups.
+// Leaders are not gossiped; clients ask the nodes for them.
 package directory
 
 import (

@@ -984,8 +984,14 @@ func (x *Ping) GetMedianTime() int64 {
 
 // Requests the directory entries that changed after version.
 type DirectoryPull struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Lets the update have a summary in place of its partitions. Earlier releases ignore it.
+	AcceptsSummary bool `protobuf:"varint,2,opt,name=accepts_summary,json=acceptsSummary,proto3" json:"accepts_summary,omitempty"`
+	// If not empty, the update has only these partitions, and repeats the three other fields.
+	PartitionIds  []uint64 `protobuf:"varint,3,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	LastVersion   uint64   `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	Incarnation   uint64   `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1033,96 @@ func (x *DirectoryPull) GetVersion() uint64 {
 	return 0
 }
 
+func (x *DirectoryPull) GetAcceptsSummary() bool {
+	if x != nil {
+		return x.AcceptsSummary
+	}
+	return false
+}
+
+func (x *DirectoryPull) GetPartitionIds() []uint64 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
+func (x *DirectoryPull) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *DirectoryPull) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// Identifies descriptors. The lists are parallel.
+type DirectorySummary struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	PartitionIds []uint64               `protobuf:"varint,1,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	Generations  []uint64               `protobuf:"varint,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	// The CRC-32 of each start key, which tells the descriptors of diverged splits apart.
+	StartChecksums []uint32 `protobuf:"fixed32,3,rep,packed,name=start_checksums,json=startChecksums,proto3" json:"start_checksums,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DirectorySummary) Reset() {
+	*x = DirectorySummary{}
+	mi := &file_peerpb_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectorySummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectorySummary) ProtoMessage() {}
+
+func (x *DirectorySummary) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectorySummary.ProtoReflect.Descriptor instead.
+func (*DirectorySummary) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DirectorySummary) GetPartitionIds() []uint64 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
+func (x *DirectorySummary) GetGenerations() []uint64 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *DirectorySummary) GetStartChecksums() []uint32 {
+	if x != nil {
+		return x.StartChecksums
+	}
+	return nil
+}
+
 // The entries that changed in (first_version, last_version] of one incarnation.
 type DirectoryUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1035,6 +1131,7 @@ type DirectoryUpdate struct {
 	LastVersion   uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	Partitions    []*api.Descriptor      `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Nodes         []*api.NodeInfo        `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Summary       *DirectorySummary      `protobuf:"bytes,6,opt,name=summary,proto3" json:"summary,omitempty"`
 	Upgrade       *api.ClusterUpgrade    `protobuf:"bytes,48,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	Policy        *api.ClusterPolicy     `protobuf:"bytes,470,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1043,7 +1140,7 @@ type DirectoryUpdate struct {
 
 func (x *DirectoryUpdate) Reset() {
 	*x = DirectoryUpdate{}
-	mi := &file_peerpb_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1152,7 @@ func (x *DirectoryUpdate) String() string {
 func (*DirectoryUpdate) ProtoMessage() {}
 
 func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1165,7 @@ func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpdate.ProtoReflect.Descriptor instead.
 func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DirectoryUpdate) GetIncarnation() uint64 {
@@ -1102,6 +1199,13 @@ func (x *DirectoryUpdate) GetPartitions() []*api.Descriptor {
 func (x *DirectoryUpdate) GetNodes() []*api.NodeInfo {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *DirectoryUpdate) GetSummary() *DirectorySummary {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -1143,7 +1247,7 @@ type PurgeSummary struct {
 
 func (x *PurgeSummary) Reset() {
 	*x = PurgeSummary{}
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1259,7 @@ func (x *PurgeSummary) String() string {
 func (*PurgeSummary) ProtoMessage() {}
 
 func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1272,7 @@ func (x *PurgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSummary.ProtoReflect.Descriptor instead.
 func (*PurgeSummary) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PurgeSummary) GetMaxExpiryTimestamp() int64 {
@@ -1225,7 +1329,7 @@ type TakeOver struct {
 
 func (x *TakeOver) Reset() {
 	*x = TakeOver{}
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1341,7 @@ func (x *TakeOver) String() string {
 func (*TakeOver) ProtoMessage() {}
 
 func (x *TakeOver) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1354,7 @@ func (x *TakeOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
 func (*TakeOver) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TakeOver) GetTerm() uint64 {
@@ -1294,7 +1398,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1410,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1423,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryProbe) GetNonce() uint64 {
@@ -1411,7 +1515,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1527,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1540,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotOffer) GetTransferId() uint64 {
@@ -1477,7 +1581,7 @@ type SnapshotPull struct {
 
 func (x *SnapshotPull) Reset() {
 	*x = SnapshotPull{}
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1593,7 @@ func (x *SnapshotPull) String() string {
 func (*SnapshotPull) ProtoMessage() {}
 
 func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1606,7 @@ func (x *SnapshotPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPull.ProtoReflect.Descriptor instead.
 func (*SnapshotPull) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotPull) GetTransferId() uint64 {
@@ -1547,7 +1651,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1663,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1676,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1614,7 +1718,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1730,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1743,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetRequest() *api.Request {
@@ -1671,7 +1775,7 @@ type UnsafeRecoveryQuery struct {
 
 func (x *UnsafeRecoveryQuery) Reset() {
 	*x = UnsafeRecoveryQuery{}
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1787,7 @@ func (x *UnsafeRecoveryQuery) String() string {
 func (*UnsafeRecoveryQuery) ProtoMessage() {}
 
 func (x *UnsafeRecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1800,7 @@ func (x *UnsafeRecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsafeRecoveryQuery.ProtoReflect.Descriptor instead.
 func (*UnsafeRecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnsafeRecoveryQuery) GetNonce() uint64 {
@@ -1742,7 +1846,7 @@ type UnsafeRecoveryReply struct {
 
 func (x *UnsafeRecoveryReply) Reset() {
 	*x = UnsafeRecoveryReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1858,7 @@ func (x *UnsafeRecoveryReply) String() string {
 func (*UnsafeRecoveryReply) ProtoMessage() {}
 
 func (x *UnsafeRecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1871,7 @@ func (x *UnsafeRecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsafeRecoveryReply.ProtoReflect.Descriptor instead.
 func (*UnsafeRecoveryReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnsafeRecoveryReply) GetNonce() uint64 {
@@ -1810,7 +1914,7 @@ type RangeQuery struct {
 
 func (x *RangeQuery) Reset() {
 	*x = RangeQuery{}
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1926,7 @@ func (x *RangeQuery) String() string {
 func (*RangeQuery) ProtoMessage() {}
 
 func (x *RangeQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1939,7 @@ func (x *RangeQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeQuery.ProtoReflect.Descriptor instead.
 func (*RangeQuery) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeQuery) GetNonce() uint64 {
@@ -1864,7 +1968,7 @@ type RangeReply struct {
 
 func (x *RangeReply) Reset() {
 	*x = RangeReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1980,7 @@ func (x *RangeReply) String() string {
 func (*RangeReply) ProtoMessage() {}
 
 func (x *RangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1993,7 @@ func (x *RangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReply.ProtoReflect.Descriptor instead.
 func (*RangeReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeReply) GetNonce() uint64 {
@@ -1916,7 +2020,7 @@ type DrainQuery struct {
 
 func (x *DrainQuery) Reset() {
 	*x = DrainQuery{}
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2032,7 @@ func (x *DrainQuery) String() string {
 func (*DrainQuery) ProtoMessage() {}
 
 func (x *DrainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2045,7 @@ func (x *DrainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainQuery.ProtoReflect.Descriptor instead.
 func (*DrainQuery) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainQuery) GetNonce() uint64 {
@@ -1965,7 +2069,7 @@ type DrainReply struct {
 
 func (x *DrainReply) Reset() {
 	*x = DrainReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2081,7 @@ func (x *DrainReply) String() string {
 func (*DrainReply) ProtoMessage() {}
 
 func (x *DrainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2094,7 @@ func (x *DrainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainReply.ProtoReflect.Descriptor instead.
 func (*DrainReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainReply) GetNonce() uint64 {
@@ -2103,9 +2207,17 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x0funreachable_ids\x18\xd6\x03 \x03(\x04R\x0eunreachableIds\x12\x1c\n" +
 	"\twall_time\x18\x9e\x05 \x01(\x10R\bwallTime\x12 \n" +
 	"\vmedian_time\x18\x9f\x05 \x01(\x10R\n" +
-	"medianTimeJ\x04\b\a\x10\b\")\n" +
+	"medianTimeJ\x04\b\a\x10\b\"\xbc\x01\n" +
 	"\rDirectoryPull\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xc5\x02\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
+	"\x0faccepts_summary\x18\x02 \x01(\bR\x0eacceptsSummary\x12#\n" +
+	"\rpartition_ids\x18\x03 \x03(\x04R\fpartitionIds\x12!\n" +
+	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"\x82\x01\n" +
+	"\x10DirectorySummary\x12#\n" +
+	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\x12 \n" +
+	"\vgenerations\x18\x02 \x03(\x04R\vgenerations\x12'\n" +
+	"\x0fstart_checksums\x18\x03 \x03(\aR\x0estartChecksums\"\xfc\x02\n" +
 	"\x0fDirectoryUpdate\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12!\n" +
@@ -2113,7 +2225,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x15.handoffdb.DescriptorR\n" +
 	"partitions\x12)\n" +
-	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x123\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x13.handoffdb.NodeInfoR\x05nodes\x125\n" +
+	"\asummary\x18\x06 \x01(\v2\x1b.handoffdb.DirectorySummaryR\asummary\x123\n" +
 	"\aupgrade\x180 \x01(\v2\x19.handoffdb.ClusterUpgradeR\aupgrade\x121\n" +
 	"\x06policy\x18\xd6\x03 \x01(\v2\x18.handoffdb.ClusterPolicyR\x06policy\"\xe7\x01\n" +
 	"\fPurgeSummary\x120\n" +
@@ -2202,7 +2315,7 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),         // 0: handoffdb.PeerMessage
 	(*RecoveryRelay)(nil),       // 1: handoffdb.RecoveryRelay
@@ -2210,84 +2323,86 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*LivenessReport)(nil),      // 3: handoffdb.LivenessReport
 	(*Ping)(nil),                // 4: handoffdb.Ping
 	(*DirectoryPull)(nil),       // 5: handoffdb.DirectoryPull
-	(*DirectoryUpdate)(nil),     // 6: handoffdb.DirectoryUpdate
-	(*PurgeSummary)(nil),        // 7: handoffdb.PurgeSummary
-	(*TakeOver)(nil),            // 8: handoffdb.TakeOver
-	(*RecoveryProbe)(nil),       // 9: handoffdb.RecoveryProbe
-	(*SnapshotOffer)(nil),       // 10: handoffdb.SnapshotOffer
-	(*SnapshotPull)(nil),        // 11: handoffdb.SnapshotPull
-	(*SnapshotChunk)(nil),       // 12: handoffdb.SnapshotChunk
-	(*Call)(nil),                // 13: handoffdb.Call
-	(*UnsafeRecoveryQuery)(nil), // 14: handoffdb.UnsafeRecoveryQuery
-	(*UnsafeRecoveryReply)(nil), // 15: handoffdb.UnsafeRecoveryReply
-	(*RangeQuery)(nil),          // 16: handoffdb.RangeQuery
-	(*RangeReply)(nil),          // 17: handoffdb.RangeReply
-	(*DrainQuery)(nil),          // 18: handoffdb.DrainQuery
-	(*DrainReply)(nil),          // 19: handoffdb.DrainReply
-	(*api.RecoveryReply)(nil),   // 20: handoffdb.RecoveryReply
-	(*api.Descriptor)(nil),      // 21: handoffdb.Descriptor
-	(*api.Response)(nil),        // 22: handoffdb.Response
-	(*logpb.History)(nil),       // 23: handoffdb.History
-	(*api.NodeProcess)(nil),     // 24: handoffdb.NodeProcess
-	(*logpb.LogEntry)(nil),      // 25: handoffdb.LogEntry
-	(*api.ReplicaProgress)(nil), // 26: handoffdb.ReplicaProgress
-	(api.DiskState)(0),          // 27: handoffdb.DiskState
-	(*api.NodeInfo)(nil),        // 28: handoffdb.NodeInfo
-	(*api.ClusterUpgrade)(nil),  // 29: handoffdb.ClusterUpgrade
-	(*api.ClusterPolicy)(nil),   // 30: handoffdb.ClusterPolicy
-	(*api.LogPosition)(nil),     // 31: handoffdb.LogPosition
-	(*api.Row)(nil),             // 32: handoffdb.Row
-	(*api.Request)(nil),         // 33: handoffdb.Request
+	(*DirectorySummary)(nil),    // 6: handoffdb.DirectorySummary
+	(*DirectoryUpdate)(nil),     // 7: handoffdb.DirectoryUpdate
+	(*PurgeSummary)(nil),        // 8: handoffdb.PurgeSummary
+	(*TakeOver)(nil),            // 9: handoffdb.TakeOver
+	(*RecoveryProbe)(nil),       // 10: handoffdb.RecoveryProbe
+	(*SnapshotOffer)(nil),       // 11: handoffdb.SnapshotOffer
+	(*SnapshotPull)(nil),        // 12: handoffdb.SnapshotPull
+	(*SnapshotChunk)(nil),       // 13: handoffdb.SnapshotChunk
+	(*Call)(nil),                // 14: handoffdb.Call
+	(*UnsafeRecoveryQuery)(nil), // 15: handoffdb.UnsafeRecoveryQuery
+	(*UnsafeRecoveryReply)(nil), // 16: handoffdb.UnsafeRecoveryReply
+	(*RangeQuery)(nil),          // 17: handoffdb.RangeQuery
+	(*RangeReply)(nil),          // 18: handoffdb.RangeReply
+	(*DrainQuery)(nil),          // 19: handoffdb.DrainQuery
+	(*DrainReply)(nil),          // 20: handoffdb.DrainReply
+	(*api.RecoveryReply)(nil),   // 21: handoffdb.RecoveryReply
+	(*api.Descriptor)(nil),      // 22: handoffdb.Descriptor
+	(*api.Response)(nil),        // 23: handoffdb.Response
+	(*logpb.History)(nil),       // 24: handoffdb.History
+	(*api.NodeProcess)(nil),     // 25: handoffdb.NodeProcess
+	(*logpb.LogEntry)(nil),      // 26: handoffdb.LogEntry
+	(*api.ReplicaProgress)(nil), // 27: handoffdb.ReplicaProgress
+	(api.DiskState)(0),          // 28: handoffdb.DiskState
+	(*api.NodeInfo)(nil),        // 29: handoffdb.NodeInfo
+	(*api.ClusterUpgrade)(nil),  // 30: handoffdb.ClusterUpgrade
+	(*api.ClusterPolicy)(nil),   // 31: handoffdb.ClusterPolicy
+	(*api.LogPosition)(nil),     // 32: handoffdb.LogPosition
+	(*api.Row)(nil),             // 33: handoffdb.Row
+	(*api.Request)(nil),         // 34: handoffdb.Request
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: handoffdb.PeerMessage.raft:type_name -> handoffdb.RaftMessage
 	4,  // 1: handoffdb.PeerMessage.ping:type_name -> handoffdb.Ping
-	8,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
-	9,  // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
-	20, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
-	21, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
-	10, // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
-	11, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
-	13, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
-	22, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
+	9,  // 2: handoffdb.PeerMessage.take_over:type_name -> handoffdb.TakeOver
+	10, // 3: handoffdb.PeerMessage.recovery_probe:type_name -> handoffdb.RecoveryProbe
+	21, // 4: handoffdb.PeerMessage.recovery_reply:type_name -> handoffdb.RecoveryReply
+	22, // 5: handoffdb.PeerMessage.partition:type_name -> handoffdb.Descriptor
+	11, // 6: handoffdb.PeerMessage.snapshot_offer:type_name -> handoffdb.SnapshotOffer
+	12, // 7: handoffdb.PeerMessage.snapshot_pull:type_name -> handoffdb.SnapshotPull
+	14, // 8: handoffdb.PeerMessage.call:type_name -> handoffdb.Call
+	23, // 9: handoffdb.PeerMessage.response:type_name -> handoffdb.Response
 	5,  // 10: handoffdb.PeerMessage.directory_pull:type_name -> handoffdb.DirectoryPull
-	6,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
-	7,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
-	7,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
-	14, // 14: handoffdb.PeerMessage.unsafe_recovery_query:type_name -> handoffdb.UnsafeRecoveryQuery
-	15, // 15: handoffdb.PeerMessage.unsafe_recovery_reply:type_name -> handoffdb.UnsafeRecoveryReply
-	18, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
-	19, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
-	23, // 18: handoffdb.PeerMessage.divergence:type_name -> handoffdb.History
+	7,  // 11: handoffdb.PeerMessage.directory_update:type_name -> handoffdb.DirectoryUpdate
+	8,  // 12: handoffdb.PeerMessage.purge_report:type_name -> handoffdb.PurgeSummary
+	8,  // 13: handoffdb.PeerMessage.purge_reply:type_name -> handoffdb.PurgeSummary
+	15, // 14: handoffdb.PeerMessage.unsafe_recovery_query:type_name -> handoffdb.UnsafeRecoveryQuery
+	16, // 15: handoffdb.PeerMessage.unsafe_recovery_reply:type_name -> handoffdb.UnsafeRecoveryReply
+	19, // 16: handoffdb.PeerMessage.drain_query:type_name -> handoffdb.DrainQuery
+	20, // 17: handoffdb.PeerMessage.drain_reply:type_name -> handoffdb.DrainReply
+	24, // 18: handoffdb.PeerMessage.divergence:type_name -> handoffdb.History
 	1,  // 19: handoffdb.PeerMessage.recovery_relay:type_name -> handoffdb.RecoveryRelay
-	16, // 20: handoffdb.PeerMessage.range_query:type_name -> handoffdb.RangeQuery
-	17, // 21: handoffdb.PeerMessage.range_reply:type_name -> handoffdb.RangeReply
-	24, // 22: handoffdb.RecoveryRelay.source:type_name -> handoffdb.NodeProcess
-	9,  // 23: handoffdb.RecoveryRelay.probe:type_name -> handoffdb.RecoveryProbe
-	20, // 24: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
-	25, // 25: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
-	26, // 26: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
-	23, // 27: handoffdb.RaftMessage.history:type_name -> handoffdb.History
+	17, // 20: handoffdb.PeerMessage.range_query:type_name -> handoffdb.RangeQuery
+	18, // 21: handoffdb.PeerMessage.range_reply:type_name -> handoffdb.RangeReply
+	25, // 22: handoffdb.RecoveryRelay.source:type_name -> handoffdb.NodeProcess
+	10, // 23: handoffdb.RecoveryRelay.probe:type_name -> handoffdb.RecoveryProbe
+	21, // 24: handoffdb.RecoveryRelay.reply:type_name -> handoffdb.RecoveryReply
+	26, // 25: handoffdb.RaftMessage.entries:type_name -> handoffdb.LogEntry
+	27, // 26: handoffdb.RaftMessage.progress:type_name -> handoffdb.ReplicaProgress
+	24, // 27: handoffdb.RaftMessage.history:type_name -> handoffdb.History
 	3,  // 28: handoffdb.RaftMessage.liveness:type_name -> handoffdb.LivenessReport
-	27, // 29: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
-	21, // 30: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
-	28, // 31: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
-	29, // 32: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
-	30, // 33: handoffdb.DirectoryUpdate.policy:type_name -> handoffdb.ClusterPolicy
-	31, // 34: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
-	26, // 35: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
-	23, // 36: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
-	21, // 37: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
-	32, // 38: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
-	33, // 39: handoffdb.Call.request:type_name -> handoffdb.Request
-	21, // 40: handoffdb.UnsafeRecoveryQuery.partition:type_name -> handoffdb.Descriptor
-	20, // 41: handoffdb.UnsafeRecoveryReply.log:type_name -> handoffdb.RecoveryReply
-	21, // 42: handoffdb.RangeReply.partition:type_name -> handoffdb.Descriptor
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	28, // 29: handoffdb.Ping.disk_state:type_name -> handoffdb.DiskState
+	22, // 30: handoffdb.DirectoryUpdate.partitions:type_name -> handoffdb.Descriptor
+	29, // 31: handoffdb.DirectoryUpdate.nodes:type_name -> handoffdb.NodeInfo
+	6,  // 32: handoffdb.DirectoryUpdate.summary:type_name -> handoffdb.DirectorySummary
+	30, // 33: handoffdb.DirectoryUpdate.upgrade:type_name -> handoffdb.ClusterUpgrade
+	31, // 34: handoffdb.DirectoryUpdate.policy:type_name -> handoffdb.ClusterPolicy
+	32, // 35: handoffdb.RecoveryProbe.last:type_name -> handoffdb.LogPosition
+	27, // 36: handoffdb.RecoveryProbe.expected_progress:type_name -> handoffdb.ReplicaProgress
+	24, // 37: handoffdb.RecoveryProbe.history:type_name -> handoffdb.History
+	22, // 38: handoffdb.SnapshotOffer.partition:type_name -> handoffdb.Descriptor
+	33, // 39: handoffdb.SnapshotChunk.rows:type_name -> handoffdb.Row
+	34, // 40: handoffdb.Call.request:type_name -> handoffdb.Request
+	22, // 41: handoffdb.UnsafeRecoveryQuery.partition:type_name -> handoffdb.Descriptor
+	21, // 42: handoffdb.UnsafeRecoveryReply.log:type_name -> handoffdb.RecoveryReply
+	22, // 43: handoffdb.RangeReply.partition:type_name -> handoffdb.Descriptor
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -2326,14 +2441,14 @@ func file_peerpb_peer_proto_init() {
 		(*RecoveryRelay_Probe)(nil),
 		(*RecoveryRelay_Reply)(nil),
 	}
-	file_peerpb_peer_proto_msgTypes[9].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
