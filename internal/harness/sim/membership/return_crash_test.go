@@ -15,6 +15,21 @@ import (
 // ten, with their syncs, and a leader's tick takes 50.
 const promotionDuration = 30 * time.Millisecond
 
+// maxQueueDelay is added if a recovery reply has queued behind the first appends of the backlog.
+const maxQueueDelay = 100 * time.Millisecond
+
+// waitForQueuedPromotions takes no time if node 1 or 2 has applied each promotion of node 3.
+func waitForQueuedPromotions(s *sim.Script) {
+	deadline := s.Now + maxQueueDelay
+	for id := uint64(1); s.GetMachine(1).Process.Node.GetRoute(id) != nil; id++ {
+		isPromoted := func(m *sim.Machine) bool { return m.Process.Node.GetRoute(id).GetPartition().HasVoter(3) }
+		for !slices.ContainsFunc(s.Machines[:2], isPromoted) {
+			s.Require(s.Now < deadline, "node 3 is no voter of partition %d after %v", id, promotionDuration+maxQueueDelay)
+			s.SleepFor(time.Millisecond)
+		}
+	}
+}
+
 func requireNoSnapshots(s *sim.Script) {
 	for _, m := range s.Machines {
 		s.Require(m.Process == nil || s.GetMetric(m.ID, "snapshots_installed") == 0, "node %d installed a snapshot, expected none", m.ID)
@@ -72,6 +87,7 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 						limit := s.LimitEntryRate(3, sim.CatchUpLogRate/2)
 						endAbsence()
 						s.SleepFor(promotionDuration)
+						waitForQueuedPromotions(s)
 						s.GetMachine(crashedID).CrashProcess(sim.CrashKill)
 						for _, key := range keys {
 							s.RequireValue(s.Store, key, "during the absence")
