@@ -100,10 +100,46 @@ signal to the whole process group or cgroup still has the delay, and so has arm6
 **A pause was no regression.** One run had taken 689 ms against 467. In three alternating runs of `bench failover --faults pause --repeats 3` on an idle machine,
 the nine failovers of 702112f took 369 to 570 ms, and no payment of this build took over 473 ms. Scheduling delays extend the timeout up to 700 ms by design, which probably explains that run.
 
+## Fewer wake-ups at a low rate and when idle
+
+| Change | Measure, on a busy machine | Before | After |
+|---|---|---|---|
+| The occupied processor renews its time slice, so the runtime does not preempt it | Signals and `futex` calls per second and node at `--rate 750`, one run each | 45 and 547 | 0 and 115 |
+| Pings aligned with the wall clock; the check of the loops joins their wake-up; raw reads of `schedstat` | Percent of a core of three idle nodes with 1,000 replicas, side by side | 1.35, 1.47, 1.91 | 1.05, 1.06, 1.40 |
+
+The first row's runs had unequal competition for their CPUs, so only its signals compare exactly. The second was measured with the `schedstat` files kept open, which
+exceeded the node's budget of descriptors and was replaced.
+
+**The aligned pings alone were not enough:** 1.8 to 3.1% with 3,300 replicas. They read the wall clock at the end of their turn, but a timer counts from its start, so
+each sample of the CPU times would move them off the alignment for up to 2 s.
+
+With everything, in three alternating runs on an idle 32-core machine. Steal time was recorded only for this build's payments, and was below 0.2%.
+
+| Measure | 702112f | This build |
+|---|---|---|
+| `--rate 750 --partitions 150 --duration 12s`, µs per payment | 2,166, 2,062, 2,304 | 890, 950, 963 |
+| Its p99, ms | 4.1, 3.6, 4.1 | 3.5, 3.9, 3.9 |
+| Idle, 3,300 replicas, percent of a core from 15 to 27 s after the start | 1.3 to 1.5 | 1.4 to 1.9 |
+| The same on the node with the controller | 1.62, 1.59, 1.76 | 1.81, 2.01, 2.05 |
+| Nine failovers after a kill, ms | 18 to 30 | 6 to 10 |
+| Nine failovers after a pause, ms | 370 to 475, median 384 | 424 to 472, median 464 |
+
+The ratio of the medians is 0.44, and the pairs give 0.41, 0.46 and 0.42. An earlier set with only the first change and the aligned pings gave 0.52, 0.46 and 0.52, so
+the margin is within the machine's noise. A pause is detected 350 to 450 ms later, depending on the time since the last ping. The higher median is presumably that phase, which was not checked.
+
+Two attempts are not in the product:
+
+| Attempt | Without | With | Reason |
+|---|---|---|---|
+| The only active worker waits in a raw `epoll_wait` (`drafts/wait-on-processor.patch`); µs per payment at `--rate 750` | 1,004, 1,250, 1,116, 990 | 1,141, 1,198, 1,371, 1,379 | The sockets are also in the runtime's poller, whose thread then wakes for each packet too |
+| A client connection with 10,000 requests/s flushes after 100 µs (`drafts/delayed-client-flush.patch`); client µs per payment, saturated two-core nodes | 63, 65, 76 | 54, 65, 67 | About 9% relative to the servers' cost in the same runs, for a new threshold that can delay a lock's holder by 1 ms |
+
+The saturated driver's profile is flat: 15% for sending, 11% for allocation, 10% for waiting on responses, 9% for the scheduler, and 11% for the benchmark itself.
+Halving it needs another interface, as cache-misses.md concluded.
+
 ## Open
 
 - What remains at the low rate is mostly the kernel: 13% in sends, 12% in waking up, 8% in `io_submit`. Only fewer messages and syncs would help.
-- An idle node with 3,300 replicas took 2.3% of a core, and one of three 3.1%, against a target of 2%. Half of that is waking threads, for pings, for the
-  100 ms timers of `PaceRuntimeMonitor` and of Pebble's compaction scheduler, and for reading each thread's `schedstat`.
+- Half of an idle node's timer wake-ups are the 100 ms ticker of Pebble's compaction scheduler. Only a constructor for tests omits it.
 - More loops divide the memory limit and the window to each peer.
 - Every large response locks one `quota.Pool`. Small ones take no lock of it.

@@ -95,5 +95,5 @@ The rest is waking threads, whose cost doubles when the machine is busy. The mid
 
 702112f used 1.7, 2.2, 1.7 and 2.3, 3.0, 2.2 in the runs of the first row. The target of 2% is not shown.
 
-The aligned pings are not in the product (`drafts/aligned-pings.patch`). With them, seed 1 of `TestManyClientsKeepGoodputInOverloadAndRecover` has a goodput just below its
-limit of 0.85. Six seeds gave 0.85 to 0.88 with the patch and 0.85 to 0.87 without, where seed 4 fails. That goodput needs a margin first.
+The aligned pings entered the product later (io-path.md), when the following test passed with them. At the time, seed 1 of `TestManyClientsKeepGoodputInOverloadAndRecover` had a goodput just below its
+limit of 0.85. Six seeds gave 0.85 to 0.88 with the patch and 0.85 to 0.87 without, where seed 4 fails.
