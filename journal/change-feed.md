@@ -34,7 +34,26 @@ Four of the first 200 seeds of `TestFeedSeeds` failed.
 | 2 | 5,571 | 3,612 | 35% | 324 ms | 515 ms |
 | 3 | 4,858 | 3,869 | 20% | 282 ms | 512 ms |
 
-That misses the target of 15%, and has not been profiled. The candidates are the followers' reads for `Add`s that are now logged as deltas, the earlier flushes of the write buffer, one engine iterator per partition and page, and smaller batches while the reader takes CPU time from the load.
+That missed the target of 15%. A profile did not confirm the first guess, the followers' reads for `Add`s. Two changes followed, measured with the same command on a later build. Only the runs with steal time below 5% are listed, 23 of 36; the others ranged from 5,516 to 8,021.
+
+| Build | Payments per core-second | Median |
+|---|---|--:|
+| No feed | 7,720, 7,847, 8,369, 8,677, 8,493, 8,411, 8,183, 8,184 | 8,277 |
+| A feed, before the changes | 6,247, 6,372, 7,129, 6,607 | 6,490 |
+| Unsaved changes no longer count toward the write buffer | 6,037, 7,104 | 6,571 |
+| Also one arena for the logs of a store | 6,610, 7,652, 7,431, 6,905, 6,655, 7,147, 6,742, 6,598, 7,264 | 6,905 |
+
+The cost fell from about 22% to about 17%, which still misses the target. The spread exceeds the gain of the first change. The logging's share of a node's profile fell from 6% to 3-4%. What remains is flat: logging 3%, the blocks' way into the engine 3%, and reads 3%, mostly the seek of one iterator per partition and page. Keeping the last flushed records in memory would avoid most of those seeks, and is not built. The rest is presumably smaller batches while the reader takes CPU time from the load.
+
+## Lag
+
+One run with 16 partitions, 2,000 payments a second and 4.9% steal time, as the highest p99 of any 3 s:
+
+| During | Lag p99 |
+|---|--:|
+| A rolling restart by SIGTERM | 423 ms |
+| An open transaction of 500 MiB | 268 ms |
+| The time after its commit, until its writes were rows and were delivered | 21 s |
 
 ## 8,000 idle partitions
 
@@ -55,7 +74,7 @@ Alternating runs with the corrected benchmark, and steal time below 5%:
 
 ## Open
 
-- Seed 1090 of `TestFeedSeeds` fails: a reader or transfer does not finish within a minute after the faults. The cause is unknown.
+- Seed 1090 of `TestFeedSeeds` fails: a reader or transfer does not finish within a minute after the faults. The cause is unknown. On later builds that seed runs differently and passes, as do seeds 2001 to 2500.
 - The seeds up to that one do not find the planted bug "an overwritten intent without a change", presumably because the later write hides the missing change from a comparison of rows.
 - A reader of 8,000 idle partitions costs more than a core, since each logs two entries per second. Only a floor per node would remove that.
 - A reader's first poll does not know the nodes' loop counts, and sent 3,453 requests for 8,000 partitions. Later ones send about 80.

@@ -51,6 +51,34 @@ One run each, with three nodes and the client on three CPUs of a shared machine:
 | 3,000 partitions, 300 payments/s | Creation with `--at` took 0.3 s, the first scan 3.7 s, and the deletion 0.2 s. The slowest payment took 54 ms, and 38 ms before the creation |
 | 30,000 partitions | The cluster was not ready within 100 s on those CPUs |
 
-## Not done
+### 30,000 partitions
 
-Followers serve no reads. The delay of payments at 30,000 partitions is not measured.
+Founding them on three nodes with one CPU each did not end within two minutes: the nodes spent their time on pre-votes. This cluster was founded with 6,000 and split, which took 140 s. A client offered 200 payments a second between random partitions, open loop, on the same three CPUs of a machine with a load of 50 to 100. Four readers scanned a quarter each.
+
+| Phase | Duration, s | Payment p99, ms | Slowest payment, ms |
+|---|---|---|---|
+| Before | 8 | 45, 101, 19 | 75, 118, 39 |
+| Creation with a future time | 3.3, 2.6, 5.0 | 117, 50, 162 | 150, 61, 194 |
+| Waiting, until 2 s after that time | 19, 19, 17 | 43, 48, 92 | 142, 117, 187 |
+| First scan | 18, 23, 30 | 80, 81, 85 | 142, 140, 135 |
+| Deletion | 5.2, 5.3, 6.0 | 257, 91, 106 | 375, 132, 197 |
+| After | 5 | 334, 57, 246 | 514, 85, 283 |
+
+Steal time was 4.7%, 1.9% and 10%. Each snapshot had exactly the payments up to its time. The target of 100 ms is not met here. The waiting phase, in which the snapshot does nothing, misses it too, so a node with 30,000 replicas per core cannot show the snapshot's own share. The median rose from 2-4 ms to 10-21 ms during the creation. The deletion's trims are the worst part, and are not paced like ordinary unpins.
+
+### Faults on real processes
+
+`TestSnapshotsAndFeedAgreeWithReturnedTimestamps` runs payments, interrupted creations and a feed on four nodes, under switches, splits, moves, kills and pauses. Five runs of 40 to 45 s, three with `-ledger-partitions` of 1,200 or 1,500 and one with `-ledger-bulk-mib 500`, checked 269 snapshots and 215,000 payments without a difference.
+
+On three disks of 800 MiB, overwrites under a forgotten snapshot were refused from 31 s on. The snapshot ended at 91 s, and a second later 145 MiB were in use and writes succeeded.
+
+## Reads from followers
+
+A follower answers if its applied entries have the pin and a resolved timestamp at or above the snapshot's. Otherwise it redirects, and the client asks the leader, which also advances an idle clock.
+
+| Option | Decision |
+|---|---|
+| A follower that waits until it has caught up | Rejected. It would need its own queues, timeouts and outage handling, which the leader has |
+| Followers by default | Rejected. With evenly spread leaders it gains nothing, a paused follower costs a second, and a stale one serves a snapshot for a moment after its deletion |
+
+The planted bug that compares the clock instead of the resolved timestamp fails seed 23. Throughput is not measured, and the gateway and the Java client read only from leaders.
