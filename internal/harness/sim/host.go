@@ -23,7 +23,9 @@ type Host struct {
 	Ctx         context.Context
 	Cancel      context.CancelFunc
 	ClockOffset time.Duration
-	tasks       []*task
+	// MaxRouteCount, if not 0, shortens the pages of routes, whose memory limits the number of clients.
+	MaxRouteCount int
+	tasks         []*task
 	// current is the running task.
 	current *task
 }

@@ -129,7 +129,7 @@ func (p *Process) GetSender(nodeID uint64, class env.Class) env.Sender {
 func (p *Process) getClientSender(client *ClientNetwork) *sender {
 	if p.clientSenders[client] == nil {
 		route := Link{From: p.machine.ID, To: client.Host.ID}
-		p.clientSenders[client] = &sender{process: p, link: route, receive: func(message proto.Message) {
+		p.clientSenders[client] = &sender{process: p, link: route, maxRouteCount: client.Host.MaxRouteCount, receive: func(message proto.Message) {
 			client.receiveResponse(message.(*api.Response))
 		}}
 	}
@@ -142,6 +142,8 @@ type sender struct {
 	link    Link
 	receive func(proto.Message)
 	buffer  []*Packet
+	// maxRouteCount is the Host.MaxRouteCount of a client.
+	maxRouteCount int
 }
 
 func (s *sender) Send(message proto.Message) {
@@ -151,6 +153,9 @@ func (s *sender) Send(message proto.Message) {
 	// The simulator reads metrics directly, and their map is slow to encode.
 	if response, _ := message.(*api.Response); response.GetNodeStatus() != nil {
 		response.NodeStatus.Counters = nil
+	}
+	if response, _ := message.(*api.Response); s.maxRouteCount != 0 && len(response.GetRoutes().GetRoutes()) > s.maxRouteCount {
+		response.Routes.Routes = response.Routes.Routes[:s.maxRouteCount]
 	}
 	if peerMessage, _ := message.(*peerpb.PeerMessage); s.process.hasClones && peerMessage.GetOwnRecoveryReply() != nil {
 		s.process.admission.table.ExportProcesses(peerMessage.GetOwnRecoveryReply())

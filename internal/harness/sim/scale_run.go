@@ -17,16 +17,20 @@ import (
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
-var ScaleNodeCount = flag.Int("sim.scale-nodes", 48, "nodes of the large cluster in TestBackgroundCostIsFlat, with 50 partitions each")
+var (
+	ScaleNodeCount         = flag.Int("sim.scale-nodes", 48, "nodes of the large cluster in the tests of scale")
+	ScalePartitionsPerNode = flag.Int("sim.scale-partitions-per-node", 5, "partitions per node in TestCostOfFeedAndSessionsIsFlat; other tests have 50")
+)
 
 const (
 	PartitionsPerNode = 50
 	// BaselineNodeCount is about the smallest cluster whose nodes have all their peers.
 	BaselineNodeCount = 24
-	scaleZoneCount    = 4
+	// scaleZoneCount is the least number of zones.
+	scaleZoneCount = 4
 )
 
-// ScaleRun is a cluster without clients whose traffic is counted.
+// ScaleRun is a large cluster whose traffic is counted.
 type ScaleRun struct {
 	*Cluster
 	T              *testing.T
@@ -34,7 +38,9 @@ type ScaleRun struct {
 	ControllerIDs  []uint64
 	// retention, if not 0, replaces the default.
 	Retention time.Duration
-	Traffic   Traffic
+	// Policy, if not nil, is that of the founding, and makes the nodes run a cleanstop.Keeper.
+	Policy  *api.ClusterPolicy
+	Traffic Traffic
 }
 
 // Traffic counts what was sent during one phase.
@@ -47,18 +53,23 @@ type Traffic struct {
 	RoundCount, MetadataRequestCount int
 }
 
+// FormatSplitKey returns the first key of the partition with ID index+2.
+func FormatSplitKey(index int) []byte { return fmt.Appendf(nil, "account/%010d", index) }
+
 // StartFounders gives all nodes one shared founding directory, without which 1,000
 // nodes would hold 50 million entries in one process.
 func (r *ScaleRun) StartFounders(nodeCount int) {
 	var nodes []*api.NodeInfo
+	policy := cmp.Or(r.Policy, &api.ClusterPolicy{})
+	zoneCount := uint64(max(scaleZoneCount, policy.GetVoterCount()))
 	for id := uint64(1); id <= uint64(nodeCount); id++ {
-		nodes = append(nodes, &api.NodeInfo{Id: id, Address: FormatAddress(id), Zone: fmt.Sprint(id % scaleZoneCount), FormatVersion: format.LatestVersion})
+		nodes = append(nodes, &api.NodeInfo{Id: id, Address: FormatAddress(id), Zone: fmt.Sprint(id % zoneCount), FormatVersion: format.LatestVersion})
 	}
 	var splitKeys [][]byte
 	for index := range r.PartitionCount - 1 {
-		splitKeys = append(splitKeys, fmt.Appendf(nil, "account/%010d", index))
+		splitKeys = append(splitKeys, FormatSplitKey(index))
 	}
-	founding, err := node.PlanFounding(nodes, splitKeys, &api.ClusterPolicy{})
+	founding, err := node.PlanFounding(nodes, splitKeys, policy)
 	r.RequireSuccess("plan the founding", err)
 	identity := api.NewRandomID(r.Random.Uint64)
 	shared, replicas := directory.New(), make([]peerpb.DirectoryUpdate, nodeCount+1)
@@ -71,6 +82,8 @@ func (r *ScaleRun) StartFounders(nodeCount int) {
 	for _, info := range nodes {
 		shared.AddNode(info)
 	}
+	shared.AddPolicy(r.Policy)
+	r.keepsReceipts = r.Policy != nil
 	nodeSettings := partition.DefaultSettings()
 	nodeSettings.Retention = cmp.Or(r.Retention, nodeSettings.Retention)
 	for _, info := range nodes {

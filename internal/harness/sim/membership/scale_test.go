@@ -16,6 +16,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
+// maxGrowth bounds the cost per node of the large cluster, as a multiple of the small one's.
+const maxGrowth = 1.25
+
 // cost holds the rates of one phase, per second of simulated time.
 type cost struct{ messagesPerNode, maxNodeMessages, bytesPerNode, eventsPerNode, metadataRequests, controllerCalls float64 }
 
@@ -42,7 +45,10 @@ func countPacket(r *sim.ScaleRun, p *sim.Packet) (isBlocked bool) {
 			counts.DirectoryBytes += byteCount
 		}
 	case *api.Request:
-		if counts.ControllerCalls++; message.PartitionId == api.MetadataPartitionID {
+		if slices.Contains(r.ControllerIDs, p.From) {
+			counts.ControllerCalls++
+		}
+		if message.PartitionId == api.MetadataPartitionID {
 			counts.MetadataRequestCount++
 		}
 		if message.GetGetNodeStatus() != nil && p.To == 1 {
@@ -152,16 +158,20 @@ func measureCluster(t *testing.T, nodeCount int) (idle cost) {
 	return idle
 }
 
-// TestBackgroundCostIsFlat compares counts, which do not depend on the machine.
 func TestBackgroundCostIsFlat(t *testing.T) {
 	t.Parallel()
-	const maxGrowth, maxMetadataRequests, maxControllerCalls = 1.25, 2, 110
-	small, large := measureCluster(t, sim.BaselineNodeCount), measureCluster(t, *sim.ScaleNodeCount)
-	if large.messagesPerNode > maxGrowth*small.messagesPerNode || large.maxNodeMessages > maxGrowth*small.maxNodeMessages ||
+	checkCostIsFlat(t, measureCluster(t, sim.BaselineNodeCount), measureCluster(t, *sim.ScaleNodeCount), maxGrowth)
+}
+
+// checkCostIsFlat compares counts, which do not depend on the machine.
+func checkCostIsFlat(t *testing.T, small, large cost, maxBusiestGrowth float64) {
+	t.Helper()
+	const maxMetadataRequests, maxControllerCalls = 2, 110
+	if large.messagesPerNode > maxGrowth*small.messagesPerNode || large.maxNodeMessages > maxBusiestGrowth*small.maxNodeMessages ||
 		large.bytesPerNode > maxGrowth*small.bytesPerNode || large.eventsPerNode > maxGrowth*small.eventsPerNode {
-		t.Errorf("idle cost is %+v, expected at most %v times %+v", large, maxGrowth, small)
+		t.Errorf("cost is %+v, expected at most %v times %+v", large, maxGrowth, small)
 	}
 	if large.metadataRequests > maxMetadataRequests || large.controllerCalls > maxControllerCalls {
-		t.Errorf("idle cost is %+v, expected at most %d metadata requests and %d controller calls", large, maxMetadataRequests, maxControllerCalls)
+		t.Errorf("cost is %+v, expected at most %d metadata requests and %d controller calls", large, maxMetadataRequests, maxControllerCalls)
 	}
 }
