@@ -27,3 +27,16 @@ For the range copy, a stored timestamp that a rerun continues was rejected: an a
 - With 13 node kills, switches and splits: an import of 500,000 binary rows with repeated keys, its export and import as CSV, and three overlapping range copies all gave the expected rows. The import ended before it could be killed, so `--from-line` was not exercised.
 
 The Java reader and the S3 store were only read.
+
+## Second reading of the fixes
+
+The comparison of `start` and `stop` with the listing was incomplete. Both cases have tests.
+
+| Trigger | Result | Fix |
+|---|---|---|
+| The destination was emptied, but the tasks could still write, as in S3 or after `rm -r DEST/*`. The test had also removed `.uploads` | `start` refused a destination with objects and no label | It writes the label if the cluster is archiving there |
+| Lost pieces, or a lost `generation` object | `start` took no new base copy | It also counts the pieces, and looks for that object |
+
+The other fixes had no find. Left as they are: the commit of a canceled range copy can still be in flight when its task has ended, and `import --no-header` stores a spreadsheet's `sep=;` line as a row. Both were only read.
+
+`status` still does not list the destination. It would need credentials and 43,000 names per shard and day, and would wait in an outage of the destination, when it is needed most.
