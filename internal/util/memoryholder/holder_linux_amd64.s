@@ -4,8 +4,11 @@
 #define SYS_dup2 33
 #define SYS_clone 56
 #define SYS_exit 60
+#define SYS_prctl 157
 #define SYS_close_range 436
 #define CLONE_VM 0x100
+#define PR_SET_PDEATHSIG 1
+#define SIGCONT 18
 
 // func cloneHolder(pipeDescriptor, keptDescriptor uintptr) int
 TEXT ·cloneHolder(SB), NOSPLIT|NOFRAME, $0-24
@@ -24,6 +27,14 @@ TEXT ·cloneHolder(SB), NOSPLIT|NOFRAME, $0-24
 
 holder:
 	// The stack belongs to the parent, so the holder uses only registers. Any error ends it.
+	// prctl(PR_SET_PDEATHSIG, SIGCONT), since a stopped holder would keep keptDescriptor open after the parent's end.
+	MOVQ $PR_SET_PDEATHSIG, DI
+	MOVQ $SIGCONT, SI
+	MOVQ $SYS_prctl, AX
+	SYSCALL
+	TESTQ AX, AX
+	JMI exit
+
 	// dup2(pipeDescriptor, 0)
 	MOVQ R12, DI
 	XORL SI, SI
