@@ -27,9 +27,10 @@ func (s *Service) handleSyncSnapshots(call service.Call, catalog *api.SnapshotCa
 
 // Tick implements service.Service. Once the partition has refused writes for lack of space for minShortageDuration,
 // it drops one named pin after the trim of the previous one, so that a forgotten snapshot cannot stop the writes for good.
+// It is busy during a shortage, since an idle leader would miss its end, and take the next one for the same.
 func (s *Service) Tick(isSweepDue bool) (isBusy bool) {
 	if !isSweepDue {
-		return false
+		return s.pinDropTime != 0
 	}
 	partition, now := s.leader.Partition, s.leader.Loop.Now()
 	switch pin := partition.History.FindReclaimablePin(); {
@@ -44,7 +45,7 @@ func (s *Service) Tick(isSweepDue bool) (isBusy bool) {
 			s.Cleaner.StartCleanup()
 		})
 	}
-	return false
+	return s.pinDropTime != 0
 }
 
 // hasNamedPin reports whether read belongs to a named snapshot whose versions are retained.

@@ -64,6 +64,29 @@ func TestFullDisksEndOnlyUnprotectedNamedSnapshots(t *testing.T) {
 	})
 }
 
+// A program that runs each minute can fill the disks whenever an idle leader checks them.
+func TestRecurringShortShortagesKeepNamedSnapshot(t *testing.T) {
+	t.Parallel()
+	const shortageDuration = 20 * time.Second
+	for offset := time.Duration(0); offset < time.Minute; offset += shortageDuration {
+		t.Run(offset.String(), func(t *testing.T) {
+			sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
+				s.PutValue(sim.FirstKey, "1")
+				createNamedSnapshot(s, client.NamedSnapshotConfig{Name: "day"})
+				s.PutValue(sim.FirstKey, "2")
+				s.SleepFor(offset)
+				for range 4 {
+					s.SetDisksFull(true, true, 1, 2, 3)
+					s.SleepFor(shortageDuration)
+					s.SetDisksFull(false, true, 1, 2, 3)
+					s.SleepFor(time.Minute - shortageDuration)
+				}
+				s.RequireValue(openNamedSnapshot(s, "day"), sim.FirstKey, "1")
+			})
+		})
+	}
+}
+
 func TestInterruptedDeletionKeepsNamedSnapshotListed(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 3, func(s *sim.Script) {
