@@ -76,6 +76,18 @@ func TestExportThroughSymbolicLinkIsAtomic(t *testing.T) {
 	requireContent(`{"key":"alice","value":"1"}` + "\n")
 }
 
+func TestExportWithoutMajorityEndsAfterTimeout(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1"})
+	part := strings.Fields(c.runCommand("export-plan", "create"))[0]
+	require.Equal(t, `{"key":"alice","value":"1"}`+"\n", c.runCommand("export", "-", "--timeout", "1m"))
+	c.switchLeaders(3)
+	c.requireSuccess(c.Kill(2))
+	c.requireSuccess(c.Kill(3))
+	c.requireCommandFailure("no progress for 1s", "export", "-", "--timeout", "1s")
+	c.requireCommandFailure("no progress for 1s", "export", "-", "--timeout", "1s", "--part", part)
+}
+
 func TestImportRefusesBadRowsAndOtherValues(t *testing.T) {
 	c := startCluster(t)
 	c.commitRows(rows{"alice": "1"})

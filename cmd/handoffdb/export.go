@@ -25,6 +25,7 @@ type exportJob struct {
 	format   rowfile.Format
 	bounds   rangeFlags
 	part     string
+	timeout  time.Duration
 	rowCount atomic.Int64
 }
 
@@ -43,6 +44,7 @@ FILE is replaced only once the export is complete. "import" reads it back byte f
 	addPriorityFlag(command, client.PriorityBatch)
 	command.Flags().Var(&job.format, "format", "syntax of the file (default: csv for *.csv, otherwise jsonl)")
 	command.Flags().StringVar(&job.part, "part", "", "export this `line` of \"export-plan create\"")
+	command.Flags().DurationVar(&job.timeout, "timeout", 0, "how long to wait for the next row; 0 is unlimited")
 	job.bounds.register(command)
 	command.MarkFlagsMutuallyExclusive("part", "start")
 	command.MarkFlagsMutuallyExclusive("part", "end")
@@ -56,6 +58,9 @@ FILE is replaced only once the export is complete. "import" reads it back byte f
 func (j *exportJob) String() string { return fmt.Sprintf("exporting: %d rows", j.rowCount.Load()) }
 
 func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) {
+	if j.timeout < 0 {
+		return fmt.Errorf("--timeout is %v, expected at least 0", j.timeout)
+	}
 	var part bulk.Part
 	if command.Flags().Changed("part") {
 		part, err = bulk.ParsePart(j.part)
@@ -69,10 +74,12 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 	startTime := time.Now()
 	err = runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, _ *admin.Admin) error {
 		defer startProgressReports(command, j)()
-		rows := database.Scan(ctx, part.Start, part.End)
-		if part.Snapshot != nil {
-			rows = part.Scan(ctx, database)
-		}
+		rows := limitProgressWait(ctx, "export", j.timeout, func(ctx context.Context) iter.Seq2[client.Row, error] {
+			if part.Snapshot != nil {
+				return part.Scan(ctx, database)
+			}
+			return database.Scan(ctx, part.Start, part.End)
+		})
 		return writeOutput(path, func(file *os.File) error { return j.writeRows(file, rows) })
 	})
 	if err != nil || path == standardStreamPath {

@@ -41,24 +41,9 @@ func (f *feedReadFlags) parseOptions(command *cobra.Command) (options client.Fee
 
 // readFeedWithTimeout is ReadFeed, and fails if it waits longer than --timeout for an event.
 func readFeedWithTimeout(ctx context.Context, database *client.Client, name string, options client.FeedOptions) iter.Seq2[client.FeedEvent, error] {
-	if requestTimeout == 0 {
+	return limitProgressWait(ctx, "feed", requestTimeout, func(ctx context.Context) iter.Seq2[client.FeedEvent, error] {
 		return database.ReadFeed(ctx, name, options)
-	}
-	return func(yield func(client.FeedEvent, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		timer := time.AfterFunc(requestTimeout, cancel)
-		defer timer.Stop()
-		for event, err := range database.ReadFeed(ctx, name, options) {
-			if !timer.Stop() {
-				err = fmt.Errorf("the feed has made no progress for %v; see --timeout and \"handoffdb diagnose\"", requestTimeout)
-			}
-			if !yield(event, err) || err != nil {
-				return
-			}
-			timer.Reset(requestTimeout)
-		}
-	}
+	})
 }
 
 func newFeedReadCommand() *cobra.Command {
