@@ -32,6 +32,12 @@ func (c *testCluster) getSecureStatusCode(config *tls.Config, path string) int {
 	return response.StatusCode
 }
 
+func TestNodeWaitFailsWithoutPermission(t *testing.T) {
+	c := startSecureCluster(t)
+	directory, _ := c.issueCertificate("--role", "application")
+	c.requireCommandFailure(`certificate has role "application"`, "node", "wait", "--caught-up", "--certs-dir", directory)
+}
+
 func TestReaderReadsButChangesNothing(t *testing.T) {
 	c := startSecureCluster(t)
 	c.commitRows(rows{"alice": "1", "zoe": "2"})

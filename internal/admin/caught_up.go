@@ -10,6 +10,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/topology"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // catchUpPollInterval separates two surveys of all replicas.
@@ -39,6 +40,7 @@ func (o *Overview) CheckCaughtUp() error {
 }
 
 // WaitUntilCaughtUp returns once Overview.CheckCaughtUp succeeds, and passes each of its errors to report.
+// It fails only if ctx ends or a node denies the request.
 func (a *Admin) WaitUntilCaughtUp(ctx context.Context, report func(reason error)) error {
 	for reason := error(nil); ; {
 		overview, err := a.GetOverview(ctx, &api.GetNodeStatus{})
@@ -47,6 +49,8 @@ func (a *Admin) WaitUntilCaughtUp(ctx context.Context, report func(reason error)
 				return nil
 			}
 			report(reason)
+		} else if router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+			return err
 		}
 		if sleepErr := a.platform.Sleep(ctx, catchUpPollInterval); sleepErr != nil {
 			return fmt.Errorf("the cluster has not caught up: %w: %w", cmp.Or(reason, err), sleepErr)

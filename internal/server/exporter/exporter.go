@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/replicacheck"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 const (
@@ -136,7 +137,7 @@ func collectGauges(output chan<- prometheus.Metric, status *api.NodeStatus) {
 		output <- newGauge(replicasGauge, count, api.ReplicaState(state).GetName())
 	}
 	zone := status.Node.GetZone()
-	output <- newGauge(infoGauge, 1, api.GetRegion(zone), zone, status.BuildVersion)
+	output <- newGauge(infoGauge, 1, api.GetRegion(zone), zone, format.GetBuildVersion())
 	output <- newGauge(leaderRankGauge, int64(status.Policy.RankZone(zone)))
 	output <- newGauge(misplacedGauge, int64(status.MisplacedCount))
 	output <- newFlag(stalledGauge, status.Stalled)

@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 func scrapeMetrics(state State) string {
@@ -58,6 +59,7 @@ func TestScrapeConvertsUnitsAndAccumulatesBuckets(t *testing.T) {
 		`commit_duration_seconds_count 3`, `commit_duration_seconds_sum 60.005`,
 		`replicas{state="recovering"} 1`, `replicas{state="follower"} 0`, `open_transactions 7`,
 		`leaderless_replicas 1`, `partitions_with_learners 1`, `ready 1`,
+		`node_info{build_version="` + format.GetBuildVersion() + `",region="",zone=""} 1`,
 	} {
 		if !strings.Contains(output, "\nhandoffdb_"+expected+"\n") {
 			t.Errorf("scrape lacks the line %q", "handoffdb_"+expected)
