@@ -5,4 +5,4 @@
 - **Likely cause:** A queue that lasts two periods counts as distance, so the client assumes further permits. The change was not reverted alone to confirm that.
 - **Failed attempt:** Expiring the minimum only after an idle second left 3,309 to 8,393 unknown.
 - **Why the change stays:** Without it, a client whose round trip has grown refuses 41 to 75% of its payments after the overload has ended, for as long as its load lasts. This bug ends with the overload.
-- **Test:** `TestKnownIssueLastingQueueCountsAsDistance` is expected to fail. It shows only the likely cause.
+- **Test:** `TestKnownIssueLastingQueueCountsAsDistance` showed only the likely cause, and was deleted with that mechanism by the [renewed permits](../renewed-permits.md). The symptom was not measured again.
