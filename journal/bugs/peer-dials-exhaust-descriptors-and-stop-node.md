@@ -27,12 +27,12 @@ cut, instead of 50 ms.
 
 ## It returned with the poller
 
-The same reproduction later ended the node in 6 of 6 runs, in some before any peer had failed.
+The same reproduction later ended the node in 4 of 4 runs, two of them probably before any peer had failed.
 
 - **Cause.** Each event queue takes three descriptors, 27 with four loops, and no share of the limit held them. The peers' quarter also paid for the
   node's files and listeners, so 702112f already reached 249 of 256.
 - **Wrong guess.** Subtracting only the queues from the clients' half. The node still exited, since a compaction keeps about 11 files beyond the engine's quarter.
-- **Fix.** All descriptors that do not depend on clients, peers or tables come out of the clients' half. The peak was then 227, in two runs.
+- **Fix.** All descriptors that do not depend on clients, peers or tables come out of the clients' half. The peak was then 224 and 227, in two runs with 140 clients.
 - **Cost.** At a limit of 256 and four loops, a node keeps 61 connections instead of 128. Above 13 loops it needs a higher limit, and says so.
 - **Test.** `TestConnectionsLeaveHalfOfDescriptorsToEngineAndPeers` fails without the fix.
 - **Side effect.** A full node accepts one limit of connections per minimum lifetime. With the lower limit, the flood of `TestLeakedConnectionsDoNotStopNodes`
