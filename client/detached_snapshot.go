@@ -13,11 +13,11 @@ import (
 type SnapshotToken []byte
 
 // OpenDetachedSnapshot is OpenSnapshot for the gRPC gateway. The snapshot has no state in a
-// Client, and lasts until CloseDetachedSnapshot or timeout.
-func (c *Client) OpenDetachedSnapshot(ctx context.Context, start, end []byte, timeout time.Duration) (SnapshotToken, error) {
+// Client, and lasts until CloseDetachedSnapshot or timeout. timestamp is that of Snapshot.GetTimestamp.
+func (c *Client) OpenDetachedSnapshot(ctx context.Context, start, end []byte, timeout time.Duration) (token SnapshotToken, timestamp int64, err error) {
 	s, err := c.OpenSnapshot(ctx, start, end, WithTimeout(timeout), func(settings *txnSettings) { settings.renewsSnapshot = false })
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	state := &api.SnapshotToken{
 		SnapshotId: s.view.snapshotID, Timestamp: s.view.timestamp, Start: start, End: end,
@@ -26,7 +26,7 @@ func (c *Client) OpenDetachedSnapshot(ctx context.Context, start, end []byte, ti
 	if len(s.pins.Spans) > 0 {
 		state.PinnedStart, state.PinnedEnd = s.pins.Spans[0].Start, s.pins.Spans[len(s.pins.Spans)-1].End
 	}
-	return txnclient.EncodeSnapshotToken(state), nil
+	return txnclient.EncodeSnapshotToken(state), state.Timestamp, nil
 }
 
 // GetFromDetachedSnapshot is Snapshot.Get for the snapshot of token.

@@ -111,12 +111,12 @@ func (c *Client) OpenNamedSnapshot(ctx context.Context, name string, start, end 
 }
 
 // OpenDetachedNamedSnapshot is OpenNamedSnapshot for the gRPC gateway.
-func (c *Client) OpenDetachedNamedSnapshot(ctx context.Context, name string, start, end []byte) (SnapshotToken, error) {
+func (c *Client) OpenDetachedNamedSnapshot(ctx context.Context, name string, start, end []byte) (token SnapshotToken, timestamp int64, err error) {
 	s, err := c.OpenNamedSnapshot(ctx, name, start, end)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	return txnclient.EncodeSnapshotToken(&api.SnapshotToken{
 		SnapshotId: s.view.snapshotID, Timestamp: s.view.timestamp, Start: start, End: end, ClusterIdentity: string(c.GetClusterIdentity()), IsNamed: true,
-	}), nil
+	}), s.view.timestamp, nil
 }

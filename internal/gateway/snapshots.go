@@ -7,7 +7,6 @@ import (
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 func (s *service) OpenSnapshot(ctx context.Context, request *gatewayapi.OpenSnapshotRequest) (*gatewayapi.OpenSnapshotResponse, error) {
@@ -15,18 +14,14 @@ func (s *service) OpenSnapshot(ctx context.Context, request *gatewayapi.OpenSnap
 	if err != nil {
 		return nil, err
 	}
-	var token client.SnapshotToken
+	response := &gatewayapi.OpenSnapshotResponse{}
 	if request.Name != "" {
-		token, err = database.OpenDetachedNamedSnapshot(ctx, request.Name, request.Start, request.End)
+		response.SnapshotToken, response.Timestamp, err = database.OpenDetachedNamedSnapshot(ctx, request.Name, request.Start, request.End)
 	} else {
 		timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, client.DefaultTransactionTimeout)
-		token, err = database.OpenDetachedSnapshot(ctx, request.Start, request.End, timeout)
+		response.SnapshotToken, response.Timestamp, err = database.OpenDetachedSnapshot(ctx, request.Start, request.End, timeout)
 	}
-	if err != nil {
-		return nil, err
-	}
-	state, err := txnclient.DecodeSnapshotToken(token)
-	return &gatewayapi.OpenSnapshotResponse{SnapshotToken: token, Timestamp: state.GetTimestamp()}, err
+	return response, err
 }
 
 func (s *service) ReadSnapshot(ctx context.Context, request *gatewayapi.ReadSnapshotRequest) (*gatewayapi.ReadSnapshotResponse, error) {

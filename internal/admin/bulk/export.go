@@ -26,7 +26,7 @@ func PlanParts(ctx context.Context, database *client.Client, routes *router.Rout
 	if err != nil {
 		return nil, err
 	}
-	token, err := database.OpenDetachedSnapshot(ctx, start, end, timeout)
+	token, _, err := database.OpenDetachedSnapshot(ctx, start, end, timeout)
 	if err != nil {
 		return nil, err
 	}
