@@ -19,15 +19,17 @@ const promotionDuration = 30 * time.Millisecond
 const maxQueueDelay = 100 * time.Millisecond
 
 // waitForQueuedPromotions takes no time if node 1 or 2 has applied each promotion of node 3.
-func waitForQueuedPromotions(s *sim.Script) {
+func waitForQueuedPromotions(s *sim.Script) (hasWaited bool) {
 	deadline := s.Now + maxQueueDelay
 	for id := uint64(1); s.GetMachine(1).Process.Node.GetRoute(id) != nil; id++ {
 		isPromoted := func(m *sim.Machine) bool { return m.Process.Node.GetRoute(id).GetPartition().HasVoter(3) }
 		for !slices.ContainsFunc(s.Machines[:2], isPromoted) {
 			s.Require(s.Now < deadline, "node 3 is no voter of partition %d after %v", id, promotionDuration+maxQueueDelay)
 			s.SleepFor(time.Millisecond)
+			hasWaited = true
 		}
 	}
+	return hasWaited
 }
 
 func requireNoSnapshots(s *sim.Script) {
@@ -69,6 +71,7 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 			s.SplitPartition(sim.SplitKey)
 		}},
 	}
+	var runCount, lateRunCount int
 	for _, absence := range absences {
 		for _, event := range events {
 			for _, crashedID := range []uint64{1, 2} {
@@ -87,7 +90,9 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 						limit := s.LimitEntryRate(3, sim.CatchUpLogRate/2)
 						endAbsence()
 						s.SleepFor(promotionDuration)
-						waitForQueuedPromotions(s)
+						if runCount++; waitForQueuedPromotions(s) {
+							lateRunCount++
+						}
 						s.GetMachine(crashedID).CrashProcess(sim.CrashKill)
 						for _, key := range keys {
 							s.RequireValue(s.Store, key, "during the absence")
@@ -99,6 +104,10 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 				})
 			}
 		}
+	}
+	// maxQueueDelay alone would admit promotions that always wait for the tick of the leader.
+	if maxLateRunCount := 1 + runCount/10; lateRunCount > maxLateRunCount {
+		t.Errorf("the promotions took over %v in %d of %d runs, expected at most %d", promotionDuration, lateRunCount, runCount, maxLateRunCount)
 	}
 }
 
