@@ -1,15 +1,96 @@
 # Checking the promises
 
-Six independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
+Seven independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
 
 | Commit | Where | Result |
 |---|---|---|
+| b4b965b to 42969d2 | One machine, 11 scenarios | No wrong answer in about 200,000 commits, over 50 restores and three feed readers. Three findings about delays |
 | 44cfaba | One machine, 29 scenarios | No wrong answer or missed time bound in about 900,000 commits |
 | de31105 to 263a5d1 | One machine, 44 scenarios | No wrong answer in about 2.3 million commits, 187 backups and 16 restores |
 | 5346fbc | One machine, 39 scenarios | No wrong answer in 2,829,540 attempts. A sudden overload of a very slow node can leave a few outcomes unknown |
 | b8e1754 | Five machines | No wrong answer in 1,934,086 attempts. A compaction can delay a node's start by over 10 s |
 | cff9ea1 | One machine, 28 scenarios | No wrong answer in 480,038 attempts. Four faults were found up to that commit |
 | 2526d38 | Several machines, and one | No wrong answer. Four findings about delays |
+
+## Check of b4b965b to 42969d2, on one machine
+
+### Problem
+
+No earlier check covered five replicas, session leases, feeds, named snapshots, the archive, reverse scans, range deletes or the Java client.
+
+### Method
+
+The harness uses the Go and Java clients, the gateway and the command line, and shares no code with the product's checker. Each node is an unchanged process in its own network namespace.
+
+Go, gateway and Java workers share groups of 24 keys on several partitions, with short deadlines, resends and concurrent status queries. Three more groups have one worker each, so any abort or wait there is the store's. Client processes take locks, and are then killed, stopped or left idle.
+
+The checker has three steps:
+
+1. It searches each group for a serial order that respects real time, and explains every read, condition and status answer.
+2. It matches each transaction of the feed with exactly one commit, and replays them in timestamp order, which must be a serial order too.
+3. It compares the other feed readers, and every snapshot and restore, with that replay at their timestamps.
+
+It rejected 515 of 520 planted violations of 26 kinds, in four records, and each kind in every record. Three of the five misses were a restore that was dated 3 s later, in a record with long outages; the others were not examined.
+
+| Scenarios, of 40 to 100 s | Events |
+|---|---|
+| Planned, with three and with five replicas | Switches, also of both partitions of a payment, drains, splits and moves. SIGTERM in one, and changes of the replica count in the other |
+| Faults with three, with five, and with a changing count | Also kills of one, two or all nodes, pauses, cuts in one or both directions, and wiped and old disks |
+| Failover of one of three, and of two of five | A kill, pause or isolation of 7 s in a healthy cluster |
+| S3 | An encrypted archive on SeaweedFS, transactions of 24 MB, and a zone of two nodes killed and wiped two or three times |
+| Large, clients and storm | 500 MB across switches; 2,000 clients; 60,000 idle transactions on 50 leaders, with a drain and with SIGTERM |
+
+### Result per promise
+
+The figures are of 63bf383, with one scenario at a time on three shared CPUs and real syncs. That run was disturbed, with 30% of steal time. It had 63,459 commits, 1,631 transfers, 134 drains, 143 splits and 130 moves.
+
+| Promise | Check | Result |
+|---|---|---|
+| An acknowledged commit survives crashes, pauses, cuts, and a wiped or old disk | Step 1, with a final scan | Held |
+| A transaction ends once on all partitions, and an abort has no effects | Steps 1 and 2; 15,584 aborts | Held |
+| A status query is definite | 3,287 unknown outcomes and 46,687 answers | Held |
+| Strict serializability, with no lost or doubled update, and no write of a deposed leader | Step 1, while clients reach isolated and paused leaders | Held |
+| Floors, ceilings and `ConditionError` | Step 1; 27,228 failed conditions | Held |
+| `Get`, scans, snapshots, reverse scans and range deletes | Step 1; 22,150 calls with a reverse scan, and 3,951 with a range delete | Held |
+| The gateway and the Java client | The same keys; 11,177 and 11,491 commits | Held |
+| An abort is retryable | `IsRetryable` of each Go error, other than `ErrClosed` | Held |
+| An open transaction continues through planned changes | The groups without conflicts | 4,215 of 4,215 |
+| A switch delays a new transaction by at most 2 s | The same | 0.15 s, and 0.35 s with 2,000 clients |
+| The storm aborts nothing, and no commit takes 1 s | A probe of each partition | 120,000 of 120,000, and 0.24 s |
+| 500 MB do not hold up small transactions | The same groups | It committed, and they took at most 0.44 s |
+| Five replicas, and changes of the count | 23,562 commits, and 14 completed changes | Held |
+| Commits resume after a minority fails, and the Go client rebuilds | The failover scenarios | 0.72 s, and 581 of 581 |
+| A crashed or silent client blocks another for at most 2 s | 104 processes, 34 of them killed during the commit | 1.58 s |
+| Abandoned locks end after 10 s | `txn list` | 10.37 s, under switches |
+| A live client keeps its locks | 12 s of idling before a younger waiter | 26 of 26 |
+| A feed has each commit once, whole and in order, also from a cursor or an initial scan | Steps 2 and 3; readers in Go, Java and the command, restarted at random | Held for 59,621 transactions |
+| One client's commits keep their order in timestamps | The returned timestamps | Held |
+| A named snapshot is exact, also from followers and in Java | Step 3, up to 16 s after its creation, and for one at the end of the run | Held |
+| A restore is exact, and no older than the reported timestamp | Step 3: during the load, after a kill of all nodes, at random instants, and at and 1 ns before a large commit | 8 of 8 from S3, and 4 of 4 from a directory |
+| A wrong key changes nothing | Another key, the public key and none | 12 of 12 |
+| The archive's lag stays within 10 s | `archive status` each second | 4.6 s at 5% of steal time, but 31 s here; see finding 3 |
+
+With all scenarios at once on the three CPUs, no answer was wrong either. Starved nodes then failed over, which aborted four open transactions retryably, and locks expired up to 4.3 s late.
+
+### Findings
+
+1. **All nodes wrote the same S3 objects.** SeaweedFS serializes the writes of one name, with retries about a second apart. `archive start` timed out in one of two tries on 6 nodes, and one of three on 12. Each new generation raised the lag to 15 or 16 s. One probe per node, and one writer of the generation's object, ended both.
+2. **A switch to a node whose link was just cut waits for TCP.** After a cut of 7 s, the client's connection is in its retransmission backoff, and is replaced only after 10 s. In three of four tries `ss` showed that backoff, and a `Put` took 3.2 to 3.5 s. Without the backoff or the cut, none took 0.3 s. This is a known issue.
+3. **The archive's lag rises after a large commit.** With 26 and 30% of steal time, it reached 13 to 31 s in runs with commits of 24 MB. In the run that was examined, both peaks followed such a commit, and an ordinary feed lagged as much. The inferred cause is the documented wait of a feed until those writes have become rows. There was no control run without them.
+
+### Wrong guesses
+
+- A cluster seemed to stay unavailable for most of a minute. Other programs had saturated the disk, and `cluster init` took 23 s too. The harness now times its own syncs, and prints the stalls beside each bound.
+- Three versions of the test for retryable aborts were wrong. They counted resolved unknown outcomes, wrapped errors, and `ErrClosed` of a client that the harness had closed.
+
+### Not checked
+
+- Scale, overload, active transactions in the storm, and any time bound on an idle machine.
+- Power loss, so that the checker cannot tell whether a sync took place. Clock skew, and full or damaged disks.
+- Unsafe recovery, joins, decommissions, clones, leader regions and upgrades.
+- TLS, roles, Kafka, import, export, full backups and the limits.
+- A client that is cut off while it runs; the silent ones were stopped. The expiry of outcomes and of a feed.
+- A damaged archive, an interrupted restore, a range copy, and Amazon's own S3.
 
 ## Check of 44cfaba, on one machine
 
