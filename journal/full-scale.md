@@ -8,3 +8,5 @@ cannot tell whether that load holds through a storm, a large transaction, three 
 1. A tenth of it first, on 20 four-core machines: how many nodes can share a machine whose cores also carry its network tunnel, and
    how long does each step take? That sizes the full run, and finds what would waste it.
 2. Does the full load hold on 600 nodes?
+3. Do 24 nodes back up and restore at least three times as fast as 6? On one machine all nodes share one disk and 32 cores with the object store,
+   so that needs 24 two-core machines, and one storage machine for each three of them.
