@@ -96,7 +96,7 @@ func RunStorm(ctx context.Context, h *Harness, options StormOptions) (*StormRepo
 		return nil, err
 	}
 	// All setup precedes the transactions, so that the nodes get no unreported time.
-	startBackground, err := h.prepareBackground(ctx, h.partitions, options.BackgroundOptions, rebuildDisabled)
+	startBackground, err := h.prepareBackground(ctx, slices.Concat(s.moved, s.unmoved), options.BackgroundOptions, rebuildDisabled)
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +213,15 @@ func (s *storm) placeLeader(ctx context.Context, target partition) (isOnNode boo
 	case route.Partition.HasVoter(s.nodeID) && len(s.moved) < min(s.options.LeaderCount, len(s.partitions)-1):
 		return true, s.transferLeader(ctx, target, s.nodeID)
 	case route.LeaderId == s.nodeID:
-		return false, s.transferToNextVoter(ctx, target, route)
+		// If all other voters are drained or degraded, the drain has one more leader to move.
+		for _, voterID := range route.Partition.Voters {
+			if voterID == s.nodeID {
+				continue
+			}
+			if err := s.transferLeader(ctx, target, voterID); !isRefusedRequest(err) {
+				return false, err
+			}
+		}
 	}
 	return false, nil
 }

@@ -108,7 +108,7 @@ func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition
 			return err
 		}
 		err := h.switchLeader(ctx, partitions[index%len(partitions)], nil)
-		if refusal, ok := errors.AsType[*router.ResponseError](err); ok && refusal.Code == api.ErrorCode_ERROR_CODE_REFUSED {
+		if isRefusedRequest(err) {
 			h.logProgress("skipped a switch: %v", err)
 		} else if err != nil {
 			return err
@@ -116,4 +116,10 @@ func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition
 		switchTime = switchTime.Add(interval)
 	}
 	return wait.SleepUntil(ctx, endTime)
+}
+
+// isRefusedRequest reports whether a node has refused a request, such as a transfer to a drained or degraded voter.
+func isRefusedRequest(err error) bool {
+	refusal, ok := errors.AsType[*router.ResponseError](err)
+	return ok && refusal.Code == api.ErrorCode_ERROR_CODE_REFUSED
 }
