@@ -1,0 +1,64 @@
+#!/bin/bash
+# Runs one group of the benchmarks of docs/performance.md on a 32-core machine, and prints a line for each.
+#
+# Usage: measure-figures.sh GROUP, with the binaries in $CURRENT_BINARY and $RELEASE_BINARY.
+#
+# A line has the name, wall seconds, V if verified, steal percent, failed payments, switch aborts,
+# the slowest commit in ms, and the values of the benchmark's own jq filter.
+repository=$(cd "$(dirname "$0")/../.." && pwd)
+binary=$CURRENT_BINARY
+cpus=${CPUS:-0-31}
+
+# print_result NAME FILTER TIMEOUT COMMAND...
+print_result() {
+	local start=$SECONDS report log
+	report=$(mktemp) log=$(mktemp)
+	taskset -c "$cpus" timeout -s INT -k 10 "$3" "${@:4}" >"$report" 2>"$log"
+	if [ -s "$report" ]; then
+		echo "$1 $((SECONDS - start))s $(jq -c "[(if .verified then \"V\" else .verification_error end), .steal_percent, .failed, .switch_aborts, .commit_max_ms, $2]
+			| walk(if type == \"number\" then (if . >= 20 then round else . * 100 | round / 100 end) else . end)" "$report" 2>&1 |
+			tr -d '"' | sed 's/null/-/g' | cut -c1-330)"
+	else
+		echo "$1 $((SECONDS - start))s ERROR $(tail -1 "$log" | tail -c 150)"
+	fi
+}
+
+# run_benchmark NAME FILTER TIMEOUT ARGUMENT...
+run_benchmark() { print_result "$1" "$2" "$3" "$binary" bench "${@:4}" --output json; }
+
+load='--server-cores 2 --load-fraction 0.6 --hot-payee-rate 20 --capacity-duration 4s --control-duration 4s'
+storm='.survived, .drain_ms, .switch_pause_max_ms, .statements.offered_per_second'
+failover='.background_per_second, .control.latency.p99_ms, (.rounds[] | [.fault, .survived, .failover_ms, .during.latency.max_ms, .return.latency.max_ms])'
+
+measure_switches() {
+	(
+		cpus=0-15
+		run_benchmark idle "$storm" 90 storm --server-cores 2 --idle-time 3s
+		run_benchmark active "$storm" 90 storm --server-cores 2 --statement-interval 1.25s --idle-time 1s
+	) &
+	(
+		cpus=16-31
+		run_benchmark pause '.switch_count, .switch_pause_p99_ms, .switch_pause_max_ms, .switch_latency.p99_ms, .latency.p50_ms, .latency.p99_ms' 40 payments --rate 3000 --switch-interval 100ms --duration 10s
+		run_benchmark double '.survived, .open_transactions' 60 double-switch
+		run_benchmark credit '.credits_per_second' 40 hot-account --duration 5s
+		run_benchmark debit '.debits_per_second, .rundown.wrong_refusals' 50 hot-account --debit --round-trip 2ms --duration 5s
+	) &
+	wait
+	run_benchmark large '.large_txn_committed, .write_mb_per_second, .switch_pause_max_ms, .extra_memory_mb' 90 large-txn --cleanup-duration 2s
+}
+
+measure_failures() {
+	(
+		cpus=0-15
+		run_benchmark failover "$failover" 130 failover --faults kill,pause,cut --fault-duration 6s --repeats 1 --settle-duration 2s $load
+		run_benchmark failover3000 "$failover" 130 failover --faults kill,pause,cut --fault-duration 6s --repeats 1 --settle-duration 2s --clients 3000 $load
+	) &
+	(
+		cpus=16-31
+		run_benchmark rolling '.background_per_second, .snapshot_count, .catch_up_max_ms, .control.latency.p99_ms, .upgrade_latency.p99_ms, .upgrade_latency.max_ms' 180 \
+			rolling-upgrade --accounts 4000000 --partitions 150 --absence 15s --settle-duration 1s $load
+	) &
+	wait
+}
+
+"measure_$1"
