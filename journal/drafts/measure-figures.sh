@@ -61,4 +61,58 @@ measure_failures() {
 	wait
 }
 
+throughput='.payments_per_second, .payments_per_core_second, .latency.p50_ms, .latency.p99_ms, .memory_mb, .disk_bytes_per_payment, .client_cpu_ms_per_payment * 1000'
+full_size='--accounts 40000000 --partitions 150 --hot-payee-rate 20'
+
+# run_on_cluster NAME NODE_COUNT PARTITION_COUNT ARGUMENT... runs the current driver against one-core nodes of $binary.
+run_on_cluster() {
+	local directory
+	directory=$(mktemp -d)
+	"$CURRENT_BINARY" bench split-keys --partitions "$3" >"$directory/keys"
+	GOMAXPROCS=1 taskset -c "$cpus" "$binary" cluster start --dir "$directory/cluster" --nodes "$2" --split-keys-file "$directory/keys" --detach >/dev/null
+	print_result "$1" "$throughput" 100 "$CURRENT_BINARY" bench payments --cluster "$directory/cluster" --output json "${@:4}"
+	"$binary" cluster stop --dir "$directory/cluster" >/dev/null
+	rm -rf "$directory"
+}
+
+measure_load() {
+	for binary in "$RELEASE_BINARY" "$CURRENT_BINARY"; do
+		run_benchmark load "$throughput" 420 payments $full_size --cache-dir "$binary.cache" --duration 1s --rate 100 --phases load,run &
+	done
+	wait
+}
+
+measure_comparison() {
+	(
+		cpus=0-11
+		for binary in "$RELEASE_BINARY" "$CURRENT_BINARY"; do
+			run_benchmark full "$throughput" 170 payments $full_size --server-cores 2 --cache-dir "$binary.cache" --duration 60s
+		done
+	) &
+	(
+		cpus=12-31
+		for binary in "$RELEASE_BINARY" "$CURRENT_BINARY"; do
+			run_on_cluster fleet 12 600 --accounts 4000000 --clients 1000 --concurrency 2048 --cross-partition 0.8 --hot-payee-rate 20 --duration 30s
+		done
+		for flag in --feed=false --feed; do
+			binary=$CURRENT_BINARY run_benchmark "$flag" "$throughput, .feed_lag_ms.p99_ms, .feed_lag_ms.max_ms" 60 \
+				payments --accounts 1000000 --partitions 150 --server-cores 2 --hot-payee-rate 20 --duration 12s $flag
+		done
+	) &
+	wait
+}
+
+measure_peers() {
+	run_benchmark peak "$throughput" 170 payments $full_size --cache-dir "$binary.cache" --concurrency 4096 --clients 8 --duration 60s
+	for binary in "$RELEASE_BINARY" "$CURRENT_BINARY"; do
+		run_benchmark low '.cpu_ms_per_payment * 1000, .latency.p50_ms, .latency.p99_ms, .client_cpu_ms_per_payment * 1000' 40 payments --rate 750 --partitions 150 --duration 10s
+	done
+	local start_times
+	start_times=$(head -1 /proc/stat)
+	taskset -c 8-15 timeout -s INT -k 10 200 peers --server-cpus 0-7 --systems handoffdb,postgresql,etcd,mongodb \
+		--duration 4s --switches 3 --kills 1 2>/tmp/peers.log | tr -s ' -'
+	echo "$start_times $(head -1 /proc/stat)" | awk '{ print "steal", 100 * ($20 - $9) / ($13 + $15 + $18 + $19 + $20 - $2 - $4 - $7 - $8 - $9) }'
+	tail -1 /tmp/peers.log | tail -c 150
+}
+
 "measure_$1"
