@@ -70,7 +70,7 @@ run_on_cluster() {
 	directory=$(mktemp -d)
 	"$CURRENT_BINARY" bench split-keys --partitions "$3" >"$directory/keys"
 	GOMAXPROCS=1 taskset -c "$cpus" "$binary" cluster start --dir "$directory/cluster" --nodes "$2" --split-keys-file "$directory/keys" --detach >/dev/null
-	print_result "$1" "$throughput" 100 "$CURRENT_BINARY" bench payments --cluster "$directory/cluster" --output json "${@:4}"
+	print_result "$1" "$throughput, .shed, .unknown, .first_error" 100 "$CURRENT_BINARY" bench payments --cluster "$directory/cluster" --output json "${@:4}"
 	"$binary" cluster stop --dir "$directory/cluster" >/dev/null
 	rm -rf "$directory"
 }
@@ -113,6 +113,44 @@ measure_peers() {
 		--duration 4s --switches 3 --kills 1 2>/tmp/peers.log | tr -s ' -'
 	echo "$start_times $(head -1 /proc/stat)" | awk '{ print "steal", 100 * ($20 - $9) / ($13 + $15 + $18 + $19 + $20 - $2 - $4 - $7 - $8 - $9) }'
 	tail -1 /tmp/peers.log | tail -c 150
+}
+
+measure_regions() {
+	local event client_count=$((($(ulimit -Hn) - 2400) / 80))
+	for event in evacuate blackhole; do
+		run_benchmark $event '.survived, .drain_ms, .preference_restored_ms, .leaders_by_region, .phases[0].latency.p50_ms, .phases[0].latency.p99_ms, (.phases[] | [.name, .latency.max_ms]), .first_error' 170 \
+			regions --event $event --clients $client_count --control-duration 10s --fault-duration 8s --settle-duration 2s
+	done
+	run_benchmark reader "$throughput, .feed_lag_ms.p99_ms, .feed_lag_ms.max_ms" 40 payments --feed --hot-payee-rate 20 --concurrency 2048 --clients 4 --duration 10s
+}
+
+measure_pressure() {
+	export HANDOFFDB_BINARY=$binary
+	(
+		cpus=0-7
+		for fault in loops quota; do
+			print_result "storm-$fault" '.survived, .drain_ms' 75 "$repository/e2e/starvation/run.sh" storm $fault
+		done
+		print_result starved-one '.shed_ms, .latency.max_ms' 35 "$repository/e2e/starvation/run.sh" payments loops --duration 6s
+	) &
+	(
+		cpus=8-19
+		for arguments in "10 1" "2 3000" "4 3000" "10 3000"; do
+			set -- $arguments
+			run_benchmark "overload-$1-$2" '.capacity.payments_per_second, .overload.submitted_per_second, .goodput_ratio, .min_goodput_ratio, .recovery_ms, .unknown_outcomes' 35 \
+				overload --factor "$1" --clients "$2" --duration 4s --accounts 50000 --hot-payee-rate 5 --flood-concurrency 0
+		done
+		run_benchmark pause80 "$failover, .rounds[0].return.p99_ratio" 50 failover --faults pause --fault-duration 2s --repeats 1 --settle-duration 3s --clients 3000 $load --load-fraction 0.8
+		run_benchmark batch '.control.latency.p99_ms, (.phases[] | [.name[:4], .p99_ratio, .work_per_second])' 55 batch --server-cores 2 --duration 4s --rows 100000
+	) &
+	(
+		cpus=20-31
+		run_benchmark range '.capacity_per_second, .recovery_seconds, (.leaders | length), (.goodput_shares | min)' 55 hot-range --server-cores 2 --duration 25s
+		run_benchmark wipe '.background_per_second, .rounds[0].replica_mb, .rounds[0].rebuild_mb_per_second, .rounds[0].return.p99_ratio' 60 \
+			rolling-upgrade --wipe --absence 0s --rounds 1 --accounts 4000000 --settle-duration 1s $load
+		run_on_cluster fleet 12 600 --accounts 4000000 --clients 1000 --concurrency 2048 --cross-partition 0.8 --hot-payee-rate 20 --duration 20s
+	) &
+	wait
 }
 
 "measure_$1"
