@@ -59,6 +59,17 @@ func (h *Harness) transferToNextVoter(ctx context.Context, target partition, rou
 	return h.transferLeader(ctx, target, getNextVoter(route))
 }
 
+// transferToOtherVoter is transferToNextVoter, but tries the remaining voters if that one is refused.
+func (h *Harness) transferToOtherVoter(ctx context.Context, target partition, route *api.Route) error {
+	err := h.transferToNextVoter(ctx, target, route)
+	for _, voterID := range route.Partition.Voters {
+		if isRefusedRequest(err) && voterID != route.LeaderId && voterID != getNextVoter(route) {
+			err = h.transferLeader(ctx, target, voterID)
+		}
+	}
+	return err
+}
+
 // checkLeader returns an error unless the node leads all the partitions.
 func (h *Harness) checkLeader(ctx context.Context, partitions []partition, nodeID uint64) error {
 	for _, target := range partitions {

@@ -214,13 +214,8 @@ func (s *storm) placeLeader(ctx context.Context, target partition) (isOnNode boo
 		return true, s.transferLeader(ctx, target, s.nodeID)
 	case route.LeaderId == s.nodeID:
 		// If all other voters are drained or degraded, the drain has one more leader to move.
-		for _, voterID := range route.Partition.Voters {
-			if voterID == s.nodeID {
-				continue
-			}
-			if err := s.transferLeader(ctx, target, voterID); !isRefusedRequest(err) {
-				return false, err
-			}
+		if err := s.transferToOtherVoter(ctx, target, route); !isRefusedRequest(err) {
+			return false, err
 		}
 	}
 	return false, nil

@@ -65,7 +65,7 @@ func (l *switchLog) hasSwitchSince(startTime time.Time, partitionIDs ...uint64) 
 	})
 }
 
-// switchLeader moves the partition's leadership to its next voter and records
+// switchLeader moves the partition's leadership to another voter and records
 // the pause. onTransfer, if not nil, is called just before the transfer request.
 func (h *Harness) switchLeader(ctx context.Context, target partition, onTransfer func()) error {
 	route, err := h.locatePartition(ctx, target)
@@ -76,7 +76,7 @@ func (h *Harness) switchLeader(ctx context.Context, target partition, onTransfer
 		if onTransfer != nil {
 			onTransfer()
 		}
-		return h.transferToNextVoter(ctx, target, route)
+		return h.transferToOtherVoter(ctx, target, route)
 	})
 }
 
@@ -98,7 +98,7 @@ func getFirstSwitchDelay(shard workload.Shard, interval time.Duration) time.Dura
 
 // switchPeriodically starts a switch every interval until endTime, taking the shard's
 // partitions in turn. Switches do not overlap, so a slow one delays the next.
-// One that is refused, as for a drained or dead target, is not counted.
+// One that every voter refuses, as a drained or dead one does, is not counted.
 // With interval 0 it only waits until endTime.
 func (h *Harness) switchPeriodically(ctx context.Context, partitions []partition, shard workload.Shard, interval time.Duration, endTime time.Time) error {
 	partitions = selectShard(partitions, shard)
