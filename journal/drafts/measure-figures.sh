@@ -117,10 +117,13 @@ measure_peers() {
 
 measure_regions() {
 	local event client_count=$((($(ulimit -Hn) - 2400) / 80))
-	for event in evacuate blackhole; do
+	for event in ${EVENTS:-evacuate blackhole}; do
 		run_benchmark $event '.survived, .drain_ms, .preference_restored_ms, .leaders_by_region, .phases[0].latency.p50_ms, .phases[0].latency.p99_ms, (.phases[] | [.name, .latency.max_ms]), .first_error' 170 \
 			regions --event $event --clients $client_count --control-duration 10s --fault-duration 8s --settle-duration 2s
 	done
+}
+
+measure_reader() {
 	run_benchmark reader "$throughput, .feed_lag_ms.p99_ms, .feed_lag_ms.max_ms" 40 payments --feed --hot-payee-rate 20 --concurrency 2048 --clients 4 --duration 10s
 }
 
@@ -151,6 +154,24 @@ measure_pressure() {
 		run_on_cluster fleet 12 600 --accounts 4000000 --clients 1000 --concurrency 2048 --cross-partition 0.8 --hot-payee-rate 20 --duration 20s
 	) &
 	wait
+}
+
+measure_remainder() {
+	export HANDOFFDB_BINARY=$binary
+	local fields='.shed_ms, .capacity_per_second, .latency.p99_ms, .latency.max_ms, (.degradations | length), .degradations[0][-120:]'
+	(
+		cpus=0-7
+		for fault in loops quota; do
+			print_result "starved-$fault" "$fields" 35 "$repository/e2e/starvation/run.sh" payments $fault
+		done
+		STARVED_NODE_IDS="1 2 3" print_result starved-all "$fields" 35 "$repository/e2e/starvation/run.sh" payments loops --duration 8s
+	) &
+	(
+		cpus=12-31
+		run_on_cluster fleet 12 600 --accounts 4000000 --clients 1000 --concurrency 2048 --cross-partition 0.8 --hot-payee-rate 20 --duration 30s
+	) &
+	wait
+	echo "autogroup $(cat /proc/sys/kernel/sched_autogroup_enabled)"
 }
 
 "measure_$1"
