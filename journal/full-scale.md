@@ -75,5 +75,5 @@ used 180 cores. The budget allowed no fifth run.
 | 6658097e | 24 | 357, 311, 305 | 173, 195 |
 
 In one copy on 24 nodes, 93% of the partitions were done after 26 s, and the last after 37 s. Taking partitions from a common queue would
-remove that tail. A node copies only 13 to 20 MB/s here, against 95 MB/s on one machine; that was not profiled. During a restore, a node's process had
+remove that tail. A node copies only 13 to 20 MB/s here, against 45 to 95 MB/s on one machine; that was not profiled. During a restore, a node's process had
 0.9 of its two cores, and the tunnel 0.4. The comparison after the restore at b8221e34 covered four of the six key ranges, because the script stopped the nodes too early.

@@ -1,4 +1,6 @@
 #!/bin/bash
+# Each subshell selects its own cpus and binary.
+# shellcheck disable=SC2030,SC2031
 # Runs one group of the benchmarks of docs/performance.md on a 32-core machine, and prints a line for each.
 #
 # Usage: measure-figures.sh GROUP, with the binaries in $CURRENT_BINARY and $RELEASE_BINARY.
@@ -26,7 +28,7 @@ print_result() {
 # run_benchmark NAME FILTER TIMEOUT ARGUMENT...
 run_benchmark() { print_result "$1" "$2" "$3" "$binary" bench "${@:4}" --output json; }
 
-load='--server-cores 2 --load-fraction 0.6 --hot-payee-rate 20 --capacity-duration 4s --control-duration 4s'
+load=(--server-cores 2 --load-fraction 0.6 --hot-payee-rate 20 --capacity-duration 4s --control-duration 4s)
 storm='.survived, .drain_ms, .switch_pause_max_ms, .statements.offered_per_second'
 failover='.background_per_second, .control.latency.p99_ms, (.rounds[] | [.fault, .survived, .failover_ms, .during.latency.max_ms, .return.latency.max_ms])'
 
@@ -50,19 +52,19 @@ measure_switches() {
 measure_failures() {
 	(
 		cpus=0-15
-		run_benchmark failover "$failover" 130 failover --faults kill,pause,cut --fault-duration 6s --repeats 1 --settle-duration 2s $load
-		run_benchmark failover3000 "$failover" 130 failover --faults kill,pause,cut --fault-duration 6s --repeats 1 --settle-duration 2s --clients 3000 $load
+		run_benchmark failover "$failover" 130 failover --faults kill,pause,cut --fault-duration 6s --repeats 1 --settle-duration 2s "${load[@]}"
+		run_benchmark failover3000 "$failover" 130 failover --faults kill,pause,cut --fault-duration 6s --repeats 1 --settle-duration 2s --clients 3000 "${load[@]}"
 	) &
 	(
 		cpus=16-31
 		run_benchmark rolling '.background_per_second, .snapshot_count, .catch_up_max_ms, .control.latency.p99_ms, .upgrade_latency.p99_ms, .upgrade_latency.max_ms' 180 \
-			rolling-upgrade --accounts 4000000 --partitions 150 --absence 15s --settle-duration 1s $load
+			rolling-upgrade --accounts 4000000 --partitions 150 --absence 15s --settle-duration 1s "${load[@]}"
 	) &
 	wait
 }
 
 throughput='.payments_per_second, .payments_per_core_second, .latency.p50_ms, .latency.p99_ms, .memory_mb, .disk_bytes_per_payment, .client_cpu_ms_per_payment * 1000'
-full_size='--accounts 40000000 --partitions 150 --hot-payee-rate 20'
+full_size=(--accounts 40000000 --partitions 150 --hot-payee-rate 20)
 
 # run_on_cluster NAME NODE_COUNT PARTITION_COUNT ARGUMENT... runs the current driver against one-core nodes of $binary.
 run_on_cluster() {
@@ -77,7 +79,7 @@ run_on_cluster() {
 
 measure_load() {
 	for binary in "$RELEASE_BINARY" "$CURRENT_BINARY"; do
-		run_benchmark load "$throughput" 420 payments $full_size --cache-dir "$binary.cache" --duration 1s --rate 100 --phases load,run &
+		run_benchmark load "$throughput" 420 payments "${full_size[@]}" --cache-dir "$binary.cache" --duration 1s --rate 100 --phases load,run &
 	done
 	wait
 }
@@ -86,7 +88,7 @@ measure_comparison() {
 	(
 		cpus=0-11
 		for binary in "$RELEASE_BINARY" "$CURRENT_BINARY"; do
-			run_benchmark full "$throughput" 170 payments $full_size --server-cores 2 --cache-dir "$binary.cache" --duration 60s
+			run_benchmark full "$throughput" 170 payments "${full_size[@]}" --server-cores 2 --cache-dir "$binary.cache" --duration 60s
 		done
 	) &
 	(
@@ -103,7 +105,7 @@ measure_comparison() {
 }
 
 measure_peers() {
-	run_benchmark peak "$throughput" 170 payments $full_size --cache-dir "$binary.cache" --concurrency 4096 --clients 8 --duration 60s
+	run_benchmark peak "$throughput" 170 payments "${full_size[@]}" --cache-dir "$binary.cache" --concurrency 4096 --clients 8 --duration 60s
 	for binary in "$RELEASE_BINARY" "$CURRENT_BINARY"; do
 		run_benchmark low '.cpu_ms_per_payment * 1000, .latency.p50_ms, .latency.p99_ms, .client_cpu_ms_per_payment * 1000' 40 payments --rate 750 --partitions 150 --duration 10s
 	done
@@ -118,8 +120,8 @@ measure_peers() {
 measure_regions() {
 	local event client_count=$((($(ulimit -Hn) - 2400) / 80))
 	for event in ${EVENTS:-evacuate blackhole}; do
-		run_benchmark $event '.survived, .drain_ms, .preference_restored_ms, .leaders_by_region, .phases[0].latency.p50_ms, .phases[0].latency.p99_ms, (.phases[] | [.name, .latency.max_ms]), .first_error' 170 \
-			regions --event $event --clients $client_count --control-duration 10s --fault-duration 8s --settle-duration 2s
+		run_benchmark "$event" '.survived, .drain_ms, .preference_restored_ms, .leaders_by_region, .phases[0].latency.p50_ms, .phases[0].latency.p99_ms, (.phases[] | [.name, .latency.max_ms]), .first_error' 170 \
+			regions --event "$event" --clients $client_count --control-duration 10s --fault-duration 8s --settle-duration 2s
 	done
 }
 
@@ -139,18 +141,18 @@ measure_pressure() {
 	(
 		cpus=8-19
 		for arguments in "10 1" "2 3000" "4 3000" "10 3000"; do
-			set -- $arguments
-			run_benchmark "overload-$1-$2" '.capacity.payments_per_second, .overload.submitted_per_second, .goodput_ratio, .min_goodput_ratio, .recovery_ms, .unknown_outcomes' 35 \
-				overload --factor "$1" --clients "$2" --duration 4s --accounts 50000 --hot-payee-rate 5 --flood-concurrency 0
+			read -r factor client_count <<<"$arguments"
+			run_benchmark "overload-$factor-$client_count" '.capacity.payments_per_second, .overload.submitted_per_second, .goodput_ratio, .min_goodput_ratio, .recovery_ms, .unknown_outcomes' 35 \
+				overload --factor "$factor" --clients "$client_count" --duration 4s --accounts 50000 --hot-payee-rate 5 --flood-concurrency 0
 		done
-		run_benchmark pause80 "$failover, .rounds[0].return.p99_ratio" 50 failover --faults pause --fault-duration 2s --repeats 1 --settle-duration 3s --clients 3000 $load --load-fraction 0.8
+		run_benchmark pause80 "$failover, .rounds[0].return.p99_ratio" 50 failover --faults pause --fault-duration 2s --repeats 1 --settle-duration 3s --clients 3000 "${load[@]}" --load-fraction 0.8
 		run_benchmark batch '.control.latency.p99_ms, (.phases[] | [.name[:4], .p99_ratio, .work_per_second])' 55 batch --server-cores 2 --duration 4s --rows 100000
 	) &
 	(
 		cpus=20-31
 		run_benchmark range '.capacity_per_second, .recovery_seconds, (.leaders | length), (.goodput_shares | min)' 55 hot-range --server-cores 2 --duration 25s
 		run_benchmark wipe '.background_per_second, .rounds[0].replica_mb, .rounds[0].rebuild_mb_per_second, .rounds[0].return.p99_ratio' 60 \
-			rolling-upgrade --wipe --absence 0s --rounds 1 --accounts 4000000 --settle-duration 1s $load
+			rolling-upgrade --wipe --absence 0s --rounds 1 --accounts 4000000 --settle-duration 1s "${load[@]}"
 		run_on_cluster fleet 12 600 --accounts 4000000 --clients 1000 --concurrency 2048 --cross-partition 0.8 --hot-payee-rate 20 --duration 20s
 	) &
 	wait
