@@ -92,6 +92,17 @@ With all scenarios at once on the three CPUs, no answer was wrong either. Starve
 - A client that is cut off while it runs; the silent ones were stopped. The expiry of outcomes and of a feed.
 - A damaged archive, an interrupted restore, a range copy, and Amazon's own S3.
 
+### Repeat on 5ca255a9
+
+After the last change to the product, the unchanged harness ran its 11 scenarios side by side, with real syncs and 34% steal time. In 17,573 commits and
+12 restores it found no loss or wrong answer, and 37 of its 40 lines passed. Three time bounds were missed, beside stalls of the machine:
+
+| Bound | Slowest | Stalls meanwhile |
+|---|---|---|
+| A silent client blocks another for 2 s | 2.23 s | 1.55 s |
+| Abandoned locks end within 11 s | 11.18 s | 5.33 s |
+| The archive lags by 10 s | 16.64 s | 6.86 s |
+
 ## Check of 44cfaba, on one machine
 
 A model tester wrote 29 scenarios: planned changes, latency spikes, replays, kills, pauses, cuts, old, wiped and full disks, skew of up to 900 s, power loss, restores, TLS,
