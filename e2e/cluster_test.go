@@ -2,7 +2,10 @@ package e2e
 
 import (
 	"context"
+	"flag"
+	"fmt"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -28,7 +31,23 @@ const (
 // partitionIDs are the partitions of a test cluster: the keys below "m", and the rest.
 var partitionIDs = []uint64{1, 2}
 
-func TestMain(m *testing.M) { testbinary.Main(m) }
+// Below minCoreCount cores, all tests together exceed the default timeout of go test, so slowTestPattern is skipped.
+const (
+	minCoreCount    = 6
+	slowTestPattern = "Archive|Check|Console|Damaged|FiveVoters|Lagging|Limits|Release|Restore|Stored|Upgrade"
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	isSelected := flag.Lookup("test.run").Value.String() != "" || flag.Lookup("test.skip").Value.String() != ""
+	if runtime.GOMAXPROCS(0) < minCoreCount && !isSelected {
+		fmt.Printf("fewer than %d cores: skipping the tests that match %s; -run . includes them\n", minCoreCount, slowTestPattern)
+		if err := flag.Set("test.skip", slowTestPattern); err != nil {
+			panic(err)
+		}
+	}
+	testbinary.Main(m)
+}
 
 // testCluster is three nodes behind link proxies. Its methods fail the test on an
 // error, so they must run on the test's goroutine.

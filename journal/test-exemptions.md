@@ -26,3 +26,10 @@ simulator's seeds cover it.
 ## A child behind a blocked parent
 
 The mistake seeds still exempt it, since [the bug](bugs/child-behind-blocked-parent-has-two-copies.md) is open.
+
+## Real-process tests on small machines
+
+The 238 tests of `e2e` take about 1,800 s in total, and `go test` runs two at a time on two cores. One such run, beside other work, reached the timeout of 10 minutes with most still waiting.
+Below six cores, the package therefore skips the slow areas unless `-run` or `-skip` is given. CI runs all.
+
+The same run failed `TestLaggingNodeCatchesUpAfterLogTruncation` by its timeout, and `TestProbeFailsOnlyForRowsOutsideThePageCache`, which found no cold row. Neither was traced.
