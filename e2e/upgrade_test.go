@@ -63,7 +63,14 @@ func (c *releasedCluster) requireRefusal(node localcluster.Node, build *testbina
 }
 
 func TestRunningClusterOfReleaseUpgradesUnderPayments(t *testing.T) {
-	c := startReleasedCluster(t)
+	t.Parallel()
+	for version := uint32(format.MinVersion); version < format.LatestVersion; version++ {
+		t.Run(fmt.Sprint("format version ", version), func(t *testing.T) { upgradeUnderPayments(t, version) })
+	}
+}
+
+func upgradeUnderPayments(t *testing.T, releaseVersion uint32) {
+	c := startClusterOfRelease(t, testbinary.GetRelease(t, releaseVersion))
 	current := testbinary.Current
 	c.attachToCluster()
 	backupRows := rows{}
@@ -86,7 +93,7 @@ func TestRunningClusterOfReleaseUpgradesUnderPayments(t *testing.T) {
 	restartNode := func(nodeID uint64, build *testbinary.Build) {
 		t.Helper()
 		statusByID[c.commitCredit("b-credits")], statusByID[c.beginWithoutRequest("b-credits")] = client.StatusCommitted, client.StatusAborted
-		c.waitForFormatVersion(format.MinVersion)
+		c.waitForFormatVersion(releaseVersion)
 		c.waitForPayers(payers)
 		c.restartWithBuild(nodeID, build)
 		restartCount++
