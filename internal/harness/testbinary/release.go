@@ -17,6 +17,7 @@ var releasesByFormatVersion = map[uint32]*release{
 	1: newRelease("2b5ac654e54ec2b4eb702a963bc5536ecbfd2470"),
 	2: newRelease("b5b7aaa5482b9fbb291e20940dfb6f7bd78c337b"),
 	3: newRelease("702112fb20e7cd4fb1db51efdb3ad011696ed69e"),
+	4: newRelease("1adb5090355326c7d57506e96a23f0f8e8dcf4f2"),
 }
 
 func newRelease(commit string) *release {

@@ -17,7 +17,7 @@ const (
 	MinVersion = 3
 	// LatestVersion is the highest that this build supports. Earlier versions are released,
 	// so whatever their builds would misread is a Feature of this one.
-	LatestVersion = 4
+	LatestVersion = 5
 )
 
 // Feature is a change that builds of earlier versions would misread. Its value is the
@@ -38,5 +38,5 @@ func CheckPeer(nodeID uint64, statedVersion, activeVersion uint32) error {
 		return fmt.Errorf("the cluster's active format version is %d, but node %d supports only versions up to %d: run a newer build", activeVersion, nodeID, MinVersion)
 	}
 	return fmt.Errorf("node %d runs a build without format version %d, and the cluster has not activated version %d, so it cannot be upgraded node by node: "+
-		"stop all nodes, and start them with the new build", nodeID, LatestVersion, MinVersion)
+		"stop all nodes, and start them with the new build", nodeID, MinVersion+1, MinVersion)
 }
