@@ -38,6 +38,8 @@ type storedRelease struct {
 	// UnreplicatedID adds 1 to each of UnreplicatedKeys. Only the leader has logged its entries.
 	UnreplicatedID   string
 	UnreplicatedKeys []string
+	// RecordsFileIdentity is set if the nodes recognize the extracted directories as copies.
+	RecordsFileIdentity bool `json:"-"`
 }
 
 func getStoredReleasePath(formatVersion uint32) string {
@@ -58,6 +60,7 @@ func extractStoredRelease(t *testing.T, formatVersion uint32) (directory string,
 	require.NoError(t, os.CopyFS(directory, archive))
 	content, err := os.ReadFile(filepath.Join(directory, storedDescriptionFile))
 	require.NoError(t, errors.Join(err, json.Unmarshal(content, &stored)))
+	stored.RecordsFileIdentity = formatVersion >= 4
 	for _, row := range stored.Rows {
 		expected[string(row.Key)] = string(row.Value)
 	}
@@ -83,6 +86,9 @@ func createStoppedCluster(t *testing.T, directory string, stored storedRelease) 
 		node.Arguments = append(node.Arguments, "--cluster-id", c.ID)
 		source := filepath.Join(directory, filepath.Base(node.DataDirectory))
 		c.requireSuccess(errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(source, node.DataDirectory)))
+		if stored.RecordsFileIdentity {
+			c.confirmCopy(node.ID)
+		}
 	}
 	return c
 }
