@@ -2278,8 +2278,8 @@ type RangeRead struct {
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The page is the last of the range, and has its rows in descending order.
 	Reverse bool `protobuf:"varint,700,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	// Only in a Statement: deletes the page's rows instead of returning them. A resent
-	// statement may delete further rows of the range.
+	// Only in a Statement: deletes the page's rows instead of returning them. Every copy of the
+	// statement is answered with the page of the first.
 	Delete        bool `protobuf:"varint,701,opt,name=delete,proto3" json:"delete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -442,8 +442,8 @@ type ExecuteRequest struct {
 	Reads  []*Read                `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	// Reads and locks the first page of a range.
 	Scan *Range `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
-	// Deletes the rows of that page instead of returning them. A resent request may also
-	// delete rows of the range beyond the resume_key of its first copy.
+	// Deletes the rows of that page instead of returning them. A resent request deletes no
+	// further row. If a split has divided the page meanwhile, it aborts the transaction.
 	DeleteScanned bool `protobuf:"varint,5,opt,name=delete_scanned,json=deleteScanned,proto3" json:"delete_scanned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

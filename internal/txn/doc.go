@@ -14,8 +14,9 @@
 // The leader keeps each open transaction in memory: its locks, buffered writes, deadline, the sequence
 // number of its last request, and an epoch. The protocol calls this the transaction's context on the
 // partition. The client repeats the epoch in every request, so a lost context is never mistaken for an
-// empty one. A repeated statement is simply executed again, which returns the same rows because its
-// locks are still held. So is a request that has had to wait. isValidTransition lists the states.
+// empty one. A repeated statement reads again, which returns the same rows because its locks are still
+// held, and skips the writes that requestEffects records. So does a request that has had to wait.
+// isValidTransition lists the states.
 //
 // A rollback is a one-way message. The client then repeats a Release until it is acknowledged. A leader
 // acknowledges only after a quorum has confirmed its term, so no later leader has the context. If a first

@@ -122,6 +122,7 @@ func exportTransaction(c *transaction, timers *logpb.ContextTimers, exported *lo
 	*exported = logpb.TransactionContext{
 		Header: exported.Header, Writes: writes, Locks: exportLocks(c),
 		IdleMs: timers.IdleMs, AbortCause: c.abortCause, IdListed: c.isIDListed,
+		Progress: c.effects.progress, DeletedPage: c.effects.deletedPage,
 	}
 	return packed
 }

@@ -77,7 +77,7 @@ func (i *importer) importTransaction(exported *logpb.TransactionContext, writes 
 	i.removeCopy(exported.Header.Id)
 	c := i.registry.openTransaction(exported.Header, exported.Header.Epoch)
 	c.sequence, c.isInherited = exported.Header.Sequence, true
-	c.isIDListed = exported.IdListed
+	c.isIDListed, c.effects = exported.IdListed, requestEffects{exported.DeletedPage, exported.Progress}
 	if c.abortCause = exported.AbortCause; c.abortCause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
 		c.setState(stateAborted)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
@@ -67,6 +68,15 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		if c = m.admitTransaction(call, header); c == nil {
 			return
 		}
+	}
+	if c.isOpen() && m.mayMisreportDelete(c, call.GetRequest().GetStatement(), header) {
+		if m.abort(c, api.AbortCause_ABORT_CAUSE_CONFLICT); c.hasRecord() {
+			c.addObserver(call)
+			return
+		}
+	}
+	if c.isOpen() && header.Sequence > c.sequence {
+		c.effects = requestEffects{progress: logpb.RequestProgress_REQUEST_PROGRESS_RECEIVED}
 	}
 	hasProgress := c.commit.uncheckedConditions != nil || c.commit.addedRows != nil || c.commit.large != nil
 	if hasProgress && (c.call == nil || !isSameCommit(c.call.GetRequest().GetCommit(), call.GetRequest().GetCommit())) {
@@ -143,17 +153,17 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *tr
 	return c
 }
 
-// executeStatement needs no recorded result for a repeated statement: its locks
-// are still held, so reading again returns the same rows.
+// executeStatement needs no recorded rows for a repeated statement: its locks are still
+// held, so reading again returns the same ones. c.effects keeps it from writing again.
 func (m *Manager) executeStatement(c *transaction, statement *api.Statement) {
 	if !m.ensureStatementMarker(c, statement.Header) {
 		return
 	}
-	if len(statement.Mutations) > 0 && c.bufferedSequence != c.sequence {
+	if len(statement.Mutations) > 0 && c.effects.progress != logpb.RequestProgress_REQUEST_PROGRESS_BUFFERED {
 		if !m.bufferWrites(c, statement.Mutations) {
 			return
 		}
-		c.bufferedSequence = c.sequence
+		c.effects.progress = logpb.RequestProgress_REQUEST_PROGRESS_BUFFERED
 	}
 	if m.shouldSpill(c) {
 		if !m.abortStaleSpill(c, statement.Header) {

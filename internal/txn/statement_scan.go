@@ -24,6 +24,9 @@ type pendingPage struct {
 // preparePage reports whether c has read the page of its statement. Otherwise the statement
 // is executed again once it has. A resent statement continues the same read.
 func (m *Manager) preparePage(c *transaction, bounds *api.RangeRead) bool {
+	if c.effects.deletedPage != nil {
+		return true
+	}
 	if c.read.scan != nil && c.read.scan.sequence == c.sequence && proto.Equal(c.read.scan.bounds, bounds) {
 		return c.read.scan.page != nil
 	}
@@ -50,9 +53,15 @@ func (m *Manager) preparePage(c *transaction, bounds *api.RangeRead) bool {
 
 // executePage reports whether c holds the locks of its prepared page, which result then has.
 func (m *Manager) executePage(c *transaction, bounds *api.RangeRead, result *api.ReadResult) bool {
+	result.HasRangeOptions = bounds.HasOptions()
+	if deleted := c.effects.deletedPage; deleted != nil {
+		if boundary := deleted.GetPageBoundary(nil); !bounds.EndsAt(boundary) {
+			result.ResumeKey = boundary
+		}
+		return true
+	}
 	// The page's extent is known only after reading it.
 	result.Rows, result.ResumeKey = c.read.scan.page.GetRows()
-	result.HasRangeOptions = bounds.HasOptions()
 	if covered, ok := getPageLock(bounds, result.ResumeKey); ok && !m.acquireReadLock(c, covered) {
 		return false
 	}
@@ -66,7 +75,8 @@ func (m *Manager) executePage(c *transaction, bounds *api.RangeRead, result *api
 	if !m.bufferWrites(c, deletes) {
 		return false
 	}
-	// The page lacks these writes, so a repeated statement must read another.
+	// The bounds would retain the whole request.
+	c.effects.deletedPage = proto.CloneOf(bounds.GetCoveredPart(result.ResumeKey))
 	result.Rows, c.read.scan = nil, nil
 	return true
 }

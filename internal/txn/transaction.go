@@ -69,8 +69,6 @@ type transaction struct {
 	isSpilling bool
 
 	handedOffState
-	// bufferedSequence is that of the newest statement whose mutations are in writes or spilled.
-	bufferedSequence uint64
 	// spilledBytes is not 0 once a spill has been proposed. From then on only a
 	// log entry ends the transaction.
 	spilledBytes int
@@ -102,7 +100,9 @@ type handedOffState struct {
 	epoch uint64
 	// sequence is that of the newest request.
 	sequence uint64
-	writes   writeset.Set
+	// effects are those of the request with that sequence.
+	effects requestEffects
+	writes  writeset.Set
 	// activityTime is that of the latest request, on the clock of the leases.
 	activityTime, deadline time.Duration
 	leaseKey               lease.Key

@@ -24,6 +24,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What the copies of a context's latest request have done.
+type RequestProgress int32
+
+const (
+	RequestProgress_REQUEST_PROGRESS_UNKNOWN  RequestProgress = 0
+	RequestProgress_REQUEST_PROGRESS_RECEIVED RequestProgress = 1
+	// Its mutations are among the context's writes or intents.
+	RequestProgress_REQUEST_PROGRESS_BUFFERED RequestProgress = 2
+)
+
+// Enum value maps for RequestProgress.
+var (
+	RequestProgress_name = map[int32]string{
+		0: "REQUEST_PROGRESS_UNKNOWN",
+		1: "REQUEST_PROGRESS_RECEIVED",
+		2: "REQUEST_PROGRESS_BUFFERED",
+	}
+	RequestProgress_value = map[string]int32{
+		"REQUEST_PROGRESS_UNKNOWN":  0,
+		"REQUEST_PROGRESS_RECEIVED": 1,
+		"REQUEST_PROGRESS_BUFFERED": 2,
+	}
+)
+
+func (x RequestProgress) Enum() *RequestProgress {
+	p := new(RequestProgress)
+	*p = x
+	return p
+}
+
+func (x RequestProgress) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RequestProgress) Descriptor() protoreflect.EnumDescriptor {
+	return file_logpb_log_proto_enumTypes[0].Descriptor()
+}
+
+func (RequestProgress) Type() protoreflect.EnumType {
+	return &file_logpb_log_proto_enumTypes[0]
+}
+
+func (x RequestProgress) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RequestProgress.Descriptor instead.
+func (RequestProgress) EnumDescriptor() ([]byte, []int) {
+	return file_logpb_log_proto_rawDescGZIP(), []int{0}
+}
+
 // The payload of one Raft entry. The leader evaluates requests, so applying a
 // command never fails and checks nothing.
 type Command struct {
@@ -745,7 +796,11 @@ type TransactionContext struct {
 	// Set if the transaction was aborted and its client has not been told.
 	AbortCause api.AbortCause `protobuf:"varint,5,opt,name=abort_cause,json=abortCause,proto3,enum=handoffdb.AbortCause" json:"abort_cause,omitempty"`
 	// A listing has shown the ID, so even a read-only commit is recorded.
-	IdListed      bool `protobuf:"varint,6,opt,name=id_listed,json=idListed,proto3" json:"id_listed,omitempty"`
+	IdListed bool `protobuf:"varint,6,opt,name=id_listed,json=idListed,proto3" json:"id_listed,omitempty"`
+	// This field and the next describe the request with header.sequence. Format version 4 omits and ignores them.
+	Progress RequestProgress `protobuf:"varint,7,opt,name=progress,proto3,enum=handoffdb.RequestProgress" json:"progress,omitempty"`
+	// The keys whose rows that request has deleted.
+	DeletedPage   *api.RangeRead `protobuf:"bytes,8,opt,name=deleted_page,json=deletedPage,proto3" json:"deleted_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +875,20 @@ func (x *TransactionContext) GetIdListed() bool {
 		return x.IdListed
 	}
 	return false
+}
+
+func (x *TransactionContext) GetProgress() RequestProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return RequestProgress_REQUEST_PROGRESS_UNKNOWN
+}
+
+func (x *TransactionContext) GetDeletedPage() *api.RangeRead {
+	if x != nil {
+		return x.DeletedPage
+	}
+	return nil
 }
 
 // Changes the set of contexts that the handoff's earlier chunks describe.
@@ -2441,7 +2510,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"lossCounts\x12\x1e\n" +
 	"\n" +
 	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
-	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\"\x8c\x02\n" +
+	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\"\xfd\x02\n" +
 	"\x12TransactionContext\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.handoffdb.TransactionHeaderR\x06header\x12+\n" +
 	"\x06writes\x18\x02 \x03(\v2\x13.handoffdb.MutationR\x06writes\x12%\n" +
@@ -2449,7 +2518,9 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\aidle_ms\x18\x04 \x01(\rR\x06idleMs\x126\n" +
 	"\vabort_cause\x18\x05 \x01(\x0e2\x15.handoffdb.AbortCauseR\n" +
 	"abortCause\x12\x1b\n" +
-	"\tid_listed\x18\x06 \x01(\bR\bidListed\"\xaa\x02\n" +
+	"\tid_listed\x18\x06 \x01(\bR\bidListed\x126\n" +
+	"\bprogress\x18\a \x01(\x0e2\x1a.handoffdb.RequestProgressR\bprogress\x127\n" +
+	"\fdeleted_page\x18\b \x01(\v2\x14.handoffdb.RangeReadR\vdeletedPage\"\xaa\x02\n" +
 	"\x13TransactionContexts\x129\n" +
 	"\bcontexts\x18\x01 \x03(\v2\x1d.handoffdb.TransactionContextR\bcontexts\x12\x1b\n" +
 	"\tended_ids\x18\x02 \x03(\fR\bendedIds\x120\n" +
@@ -2593,7 +2664,11 @@ const file_logpb_log_proto_rawDesc = "" +
 	"pointNonce\x12!\n" +
 	"\fhas_diverged\x18\x06 \x01(\bR\vhasDiverged\x122\n" +
 	"\x15permanent_point_index\x18\a \x01(\x04R\x13permanentPointIndex\x122\n" +
-	"\x15permanent_point_nonce\x18\b \x01(\x06R\x13permanentPointNonceB8Z6github.com/handoffdb/handoffdb/internal/protocol/logpbb\x06proto3"
+	"\x15permanent_point_nonce\x18\b \x01(\x06R\x13permanentPointNonce*m\n" +
+	"\x0fRequestProgress\x12\x1c\n" +
+	"\x18REQUEST_PROGRESS_UNKNOWN\x10\x00\x12\x1d\n" +
+	"\x19REQUEST_PROGRESS_RECEIVED\x10\x01\x12\x1d\n" +
+	"\x19REQUEST_PROGRESS_BUFFERED\x10\x02B8Z6github.com/handoffdb/handoffdb/internal/protocol/logpbb\x06proto3"
 
 var (
 	file_logpb_log_proto_rawDescOnce sync.Once
@@ -2607,103 +2682,108 @@ func file_logpb_log_proto_rawDescGZIP() []byte {
 	return file_logpb_log_proto_rawDescData
 }
 
+var file_logpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_logpb_log_proto_goTypes = []any{
-	(*Command)(nil),               // 0: handoffdb.Command
-	(*Lock)(nil),                  // 1: handoffdb.Lock
-	(*TransactionRecord)(nil),     // 2: handoffdb.TransactionRecord
-	(*TransactionContext)(nil),    // 3: handoffdb.TransactionContext
-	(*TransactionContexts)(nil),   // 4: handoffdb.TransactionContexts
-	(*ReadOnlyCommit)(nil),        // 5: handoffdb.ReadOnlyCommit
-	(*ContextTimers)(nil),         // 6: handoffdb.ContextTimers
-	(*HandoffChunk)(nil),          // 7: handoffdb.HandoffChunk
-	(*RetentionTick)(nil),         // 8: handoffdb.RetentionTick
-	(*KeptOutcomes)(nil),          // 9: handoffdb.KeptOutcomes
-	(*RetentionMark)(nil),         // 10: handoffdb.RetentionMark
-	(*IntentOwner)(nil),           // 11: handoffdb.IntentOwner
-	(*UndoRecord)(nil),            // 12: handoffdb.UndoRecord
-	(*SnapshotPin)(nil),           // 13: handoffdb.SnapshotPin
-	(*PinOpening)(nil),            // 14: handoffdb.PinOpening
-	(*PinTimers)(nil),             // 15: handoffdb.PinTimers
-	(*PartitionState)(nil),        // 16: handoffdb.PartitionState
-	(*SplitPoint)(nil),            // 17: handoffdb.SplitPoint
-	(*HistoryPoint)(nil),          // 18: handoffdb.HistoryPoint
-	(*LogEntry)(nil),              // 19: handoffdb.LogEntry
-	(*LogRecord)(nil),             // 20: handoffdb.LogRecord
-	(*LogBatch)(nil),              // 21: handoffdb.LogBatch
-	(*History)(nil),               // 22: handoffdb.History
-	(*api.Finish)(nil),            // 23: handoffdb.Finish
-	(*api.Split)(nil),             // 24: handoffdb.Split
-	(*api.Pin)(nil),               // 25: handoffdb.Pin
-	(*api.Unpin)(nil),             // 26: handoffdb.Unpin
-	(*api.RestoreState)(nil),      // 27: handoffdb.RestoreState
-	(*api.CutRecord)(nil),         // 28: handoffdb.CutRecord
-	(*api.FeedCatalog)(nil),       // 29: handoffdb.FeedCatalog
-	(*api.SyncFeeds)(nil),         // 30: handoffdb.SyncFeeds
-	(*api.SnapshotCatalog)(nil),   // 31: handoffdb.SnapshotCatalog
-	(*api.Mutation)(nil),          // 32: handoffdb.Mutation
-	(*api.TransactionHeader)(nil), // 33: handoffdb.TransactionHeader
-	(api.AbortCause)(0),           // 34: handoffdb.AbortCause
-	(*api.Value)(nil),             // 35: handoffdb.Value
-	(*api.Descriptor)(nil),        // 36: handoffdb.Descriptor
-	(*ChangeLogState)(nil),        // 37: handoffdb.ChangeLogState
-	(*api.ReplicaProgress)(nil),   // 38: handoffdb.ReplicaProgress
+	(RequestProgress)(0),          // 0: handoffdb.RequestProgress
+	(*Command)(nil),               // 1: handoffdb.Command
+	(*Lock)(nil),                  // 2: handoffdb.Lock
+	(*TransactionRecord)(nil),     // 3: handoffdb.TransactionRecord
+	(*TransactionContext)(nil),    // 4: handoffdb.TransactionContext
+	(*TransactionContexts)(nil),   // 5: handoffdb.TransactionContexts
+	(*ReadOnlyCommit)(nil),        // 6: handoffdb.ReadOnlyCommit
+	(*ContextTimers)(nil),         // 7: handoffdb.ContextTimers
+	(*HandoffChunk)(nil),          // 8: handoffdb.HandoffChunk
+	(*RetentionTick)(nil),         // 9: handoffdb.RetentionTick
+	(*KeptOutcomes)(nil),          // 10: handoffdb.KeptOutcomes
+	(*RetentionMark)(nil),         // 11: handoffdb.RetentionMark
+	(*IntentOwner)(nil),           // 12: handoffdb.IntentOwner
+	(*UndoRecord)(nil),            // 13: handoffdb.UndoRecord
+	(*SnapshotPin)(nil),           // 14: handoffdb.SnapshotPin
+	(*PinOpening)(nil),            // 15: handoffdb.PinOpening
+	(*PinTimers)(nil),             // 16: handoffdb.PinTimers
+	(*PartitionState)(nil),        // 17: handoffdb.PartitionState
+	(*SplitPoint)(nil),            // 18: handoffdb.SplitPoint
+	(*HistoryPoint)(nil),          // 19: handoffdb.HistoryPoint
+	(*LogEntry)(nil),              // 20: handoffdb.LogEntry
+	(*LogRecord)(nil),             // 21: handoffdb.LogRecord
+	(*LogBatch)(nil),              // 22: handoffdb.LogBatch
+	(*History)(nil),               // 23: handoffdb.History
+	(*api.Finish)(nil),            // 24: handoffdb.Finish
+	(*api.Split)(nil),             // 25: handoffdb.Split
+	(*api.Pin)(nil),               // 26: handoffdb.Pin
+	(*api.Unpin)(nil),             // 27: handoffdb.Unpin
+	(*api.RestoreState)(nil),      // 28: handoffdb.RestoreState
+	(*api.CutRecord)(nil),         // 29: handoffdb.CutRecord
+	(*api.FeedCatalog)(nil),       // 30: handoffdb.FeedCatalog
+	(*api.SyncFeeds)(nil),         // 31: handoffdb.SyncFeeds
+	(*api.SnapshotCatalog)(nil),   // 32: handoffdb.SnapshotCatalog
+	(*api.Mutation)(nil),          // 33: handoffdb.Mutation
+	(*api.TransactionHeader)(nil), // 34: handoffdb.TransactionHeader
+	(api.AbortCause)(0),           // 35: handoffdb.AbortCause
+	(*api.RangeRead)(nil),         // 36: handoffdb.RangeRead
+	(*api.Value)(nil),             // 37: handoffdb.Value
+	(*api.Descriptor)(nil),        // 38: handoffdb.Descriptor
+	(*ChangeLogState)(nil),        // 39: handoffdb.ChangeLogState
+	(*api.ReplicaProgress)(nil),   // 40: handoffdb.ReplicaProgress
 }
 var file_logpb_log_proto_depIdxs = []int32{
-	2,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
-	2,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	23, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
-	2,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
-	7,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	24, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	25, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	26, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
-	8,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	27, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
-	2,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
-	9,  // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	28, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
-	15, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
-	25, // 14: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
-	14, // 15: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
-	29, // 16: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
-	30, // 17: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
-	31, // 18: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	31, // 19: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
-	32, // 20: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	1,  // 21: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	33, // 22: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	32, // 23: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	1,  // 24: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	34, // 25: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	3,  // 26: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	6,  // 27: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	5,  // 28: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	6,  // 29: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
-	23, // 30: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	35, // 31: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	25, // 32: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	25, // 33: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	36, // 34: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	11, // 35: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
-	13, // 36: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	10, // 37: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	27, // 38: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	18, // 39: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	18, // 40: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	17, // 41: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	29, // 42: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
-	37, // 43: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
-	31, // 44: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	31, // 45: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
-	19, // 46: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	38, // 47: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	20, // 48: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	3,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
+	3,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
+	24, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	3,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
+	8,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
+	25, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	26, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	27, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	9,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
+	28, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	3,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
+	10, // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
+	29, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	16, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
+	26, // 14: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
+	15, // 15: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
+	30, // 16: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
+	31, // 17: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
+	32, // 18: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	32, // 19: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
+	33, // 20: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	2,  // 21: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	34, // 22: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	33, // 23: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	2,  // 24: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	35, // 25: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	0,  // 26: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
+	36, // 27: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
+	4,  // 28: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	7,  // 29: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	6,  // 30: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	7,  // 31: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
+	24, // 32: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	37, // 33: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	26, // 34: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	26, // 35: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	38, // 36: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	12, // 37: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
+	14, // 38: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	11, // 39: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	28, // 40: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	19, // 41: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	19, // 42: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	18, // 43: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	30, // 44: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
+	39, // 45: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
+	32, // 46: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	32, // 47: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
+	20, // 48: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	40, // 49: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	21, // 50: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_logpb_log_proto_init() }
@@ -2749,13 +2829,14 @@ func file_logpb_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_log_proto_rawDesc), len(file_logpb_log_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_logpb_log_proto_goTypes,
 		DependencyIndexes: file_logpb_log_proto_depIdxs,
+		EnumInfos:         file_logpb_log_proto_enumTypes,
 		MessageInfos:      file_logpb_log_proto_msgTypes,
 	}.Build()
 	File_logpb_log_proto = out.File
