@@ -31,8 +31,10 @@ func (s *source) isMoved() bool {
 
 // handleRefusals follows all moved sources, unless the refusal of the first source is an error.
 func (r *Reader) handleRefusals(ctx context.Context) error {
-	if !r.sources[0].isMoved() {
-		return r.convertRefusal(ctx, r.sources[0])
+	if first := r.sources[0]; !first.isMoved() {
+		if err := r.confirmRefusal(ctx, first); err != nil {
+			return err
+		}
 	}
 	var sources []*source
 	for _, s := range slices.SortedFunc(slices.Values(r.sources), func(a, b *source) int { return bytes.Compare(a.start, b.start) }) {
@@ -54,6 +56,21 @@ func (r *Reader) handleRefusals(ctx context.Context) error {
 	}
 	r.sources = sources
 	return nil
+}
+
+// confirmRefusal returns the error for the refusal of s, if its partition owns the keys or their owner has
+// referred to it. Otherwise the route was stale, and s becomes moved.
+func (r *Reader) confirmRefusal(ctx context.Context, s *source) error {
+	if !s.isRedirected {
+		if err := r.locatePartition(ctx, s.partitionID); err != nil {
+			return err
+		}
+		if !r.Router.GetRoute(s.partitionID).Partition.ContainsRange(&api.Descriptor{Start: s.start, End: s.end}) {
+			s.refusal = &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_RANGE_CHANGED}
+			return nil
+		}
+	}
+	return r.convertRefusal(ctx, s)
 }
 
 // appendParentSource joins child to the preceding source if possible, so that the parent's log is read once.

@@ -55,11 +55,12 @@ func (l *Log) OpenRead(feedID uint64, query *api.ChangeQuery, resolvedTimestamp 
 func (l *Log) checkQuery(feedID uint64, query *api.ChangeQuery) (maxTimestamp int64, refusal *api.ChangePage) {
 	state, registration := l.partition.ChangeLog, l.findRegistration(feedID)
 	bounds, timestamp := &api.Descriptor{Start: query.Start, End: query.End}, query.Position.GetTimestamp()
+	isRegistered := registration != nil && registration.Feed.GetBounds().ContainsRange(bounds)
 	switch maxTimestamp = l.getLastOwnedTimestamp(bounds); {
-	case registration == nil || !registration.Feed.GetBounds().ContainsRange(bounds):
-		if maxTimestamp == 0 {
-			return 0, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_RANGE_CHANGED}
-		}
+	case timestamp > maxTimestamp && (maxTimestamp != 0 || !isRegistered):
+		// Only the owner of the keys at timestamp knows whether their changes are retained.
+		return 0, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_RANGE_CHANGED}
+	case !isRegistered:
 		return 0, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_UNREGISTERED}
 	case hasEnded(registration) && timestamp > registration.EndTimestamp:
 		return 0, &api.ChangePage{Status: registration.EndStatus}
@@ -68,7 +69,7 @@ func (l *Log) checkQuery(feedID uint64, query *api.ChangeQuery) (maxTimestamp in
 		return 0, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_EXPIRED, NextPosition: firstPosition.Encode()}
 	case timestamp <= state.ParentTimestamp:
 		return 0, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_IN_PARENT, ParentId: state.ParentId}
-	case timestamp > maxTimestamp:
+	case maxTimestamp == 0:
 		return 0, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_RANGE_CHANGED}
 	case hasEnded(registration):
 		return min(maxTimestamp, registration.EndTimestamp), nil

@@ -13,6 +13,10 @@ import (
 // A log exceeds either by up to one segment.
 const segmentsPerLimit = 8
 
+// minSplitCount splits outlast a trim, so that a query with a stale route gets RANGE_CHANGED instead of
+// EXPIRED. A reader of format version 4 reports the latter without refreshing its route.
+const minSplitCount = 32
+
 // getLimits returns the highest limits of the registered feeds.
 func (l *Log) getLimits() (retention int64, maxBytes uint64) {
 	for _, registration := range l.partition.ChangeLog.GetFeeds() {
@@ -73,6 +77,8 @@ func (l *Log) ApplyTrim(timestamp int64) {
 	}
 	state.TrimmedTimestamp = max(state.TrimmedTimestamp, timestamp)
 	state.Segments = slices.DeleteFunc(state.Segments, func(segment *logpb.ChangeSegment) bool { return segment.LastClock <= timestamp })
-	state.Splits = slices.DeleteFunc(state.Splits, func(split *logpb.ChangeLogSplit) bool { return split.Timestamp <= timestamp })
+	for len(state.Splits) > minSplitCount && state.Splits[0].Timestamp <= timestamp {
+		state.Splits = state.Splits[1:]
+	}
 	l.deleteBlocksBefore(changes.NewPositionAfter(timestamp))
 }
