@@ -8,13 +8,15 @@
 //
 // With two clocks, the last median is the third value. A new process has none, and uses its peer's. If both
 // processes are new, it takes the lower clock, because a partition's clock never returns from a timestamp
-// that was too high. A cluster of fewer than three nodes keeps no median.
+// that was too high. That limit remains while the peer is silent, and a ping that is too late for a sample sets
+// it too. A cluster of fewer than three nodes keeps no median.
 //
 // Invariant: while at most one clock is wrong and either of two nodes has had a median, the result of GetTime
 // is within MaxOffset + maxRoundTrip/2 of a correct clock.
 package wallclock
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -27,8 +29,7 @@ const (
 	// MaxOffset is how far a node's time may be from the median. It exceeds the usual error of a
 	// sample, so a synchronized clock is used unchanged.
 	MaxOffset = 250 * time.Millisecond
-	// maxRoundTrip bounds the error of a sample, which is half of it. Each ping that makes a
-	// peer reachable has a shorter round trip, so a node that can be elected has a sample.
+	// maxRoundTrip bounds the error of a sample, which is half of it.
 	maxRoundTrip = 700 * time.Millisecond
 	// sampleLifetime is how long a silent peer's clock counts.
 	sampleLifetime = time.Second
@@ -53,13 +54,12 @@ type Clock struct {
 	reference       atomic.Int64
 	median          origin
 	samplesByNodeID map[uint64]sample
-	// isClusterSmall is set while the cluster has fewer than minClockCount nodes.
-	isClusterSmall bool
+	nodeCount       int
 }
 
 // New returns a Clock that follows getWallTime until it has a sample. Both functions must be safe for concurrent use.
 func New(getWallTime func() int64, getMonotonicTime func() time.Duration) *Clock {
-	return &Clock{getWallTime: getWallTime, getMonotonicTime: getMonotonicTime, samplesByNodeID: map[uint64]sample{}}
+	return &Clock{getWallTime: getWallTime, getMonotonicTime: getMonotonicTime, samplesByNodeID: map[uint64]sample{}, nodeCount: minClockCount}
 }
 
 // GetTime returns the clamped wall time in Unix nanoseconds. It may jump in either direction.
@@ -94,7 +94,14 @@ func (c *Clock) FillPing(ping *peerpb.Ping) {
 func (c *Clock) HandlePing(nodeID uint64, ping *peerpb.Ping, incarnation uint64) {
 	now := c.getMonotonicTime()
 	roundTrip := max(now-time.Duration(ping.EchoTime+ping.EchoDelay), 0)
-	if ping.WallTime == 0 || ping.EchoIncarnation != incarnation || roundTrip > maxRoundTrip {
+	if ping.WallTime == 0 || ping.EchoIncarnation != incarnation {
+		return
+	}
+	if roundTrip > maxRoundTrip {
+		// The peer has read its clock after the echoed ping was sent.
+		if maxOrigin := ping.WallTime - int64(now-roundTrip); c.median == 0 {
+			c.reference.Store(min(cmp.Or(c.reference.Load(), c.readOwnOrigin()), maxOrigin))
+		}
 		return
 	}
 	sendTime := int64(now - roundTrip/2)
@@ -110,7 +117,7 @@ func (c *Clock) HandlePing(nodeID uint64, ping *peerpb.Ping, incarnation uint64)
 }
 
 // SetNodeCount sets the size of the cluster.
-func (c *Clock) SetNodeCount(nodeCount int) { c.isClusterSmall = nodeCount < minClockCount }
+func (c *Clock) SetNodeCount(nodeCount int) { c.nodeCount = nodeCount }
 
 // UpdateMedian is called once per ping interval.
 func (c *Clock) UpdateMedian() {
@@ -123,7 +130,7 @@ func (c *Clock) UpdateMedian() {
 			lastMedian = max(lastMedian, s.median)
 		}
 	}
-	if c.isClusterSmall {
+	if c.nodeCount < minClockCount {
 		c.median, lastMedian = 0, 0
 	}
 	if len(origins) == minClockCount-1 && lastMedian != 0 {
@@ -134,8 +141,10 @@ func (c *Clock) UpdateMedian() {
 	switch {
 	case len(origins) >= minClockCount:
 		c.median = reference
+	case c.nodeCount == 1:
+		reference = 0
 	case len(origins) == 1:
-		reference = c.median
+		reference = c.reference.Load()
 	}
 	c.reference.Store(reference)
 }
