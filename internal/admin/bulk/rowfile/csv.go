@@ -61,8 +61,21 @@ func isHeader(key, value []byte) bool {
 	return string(bytes.TrimPrefix(key, []byte(byteOrderMark))) == columnNames[keyColumn] && string(value) == columnNames[valueColumn]
 }
 
+// hasColumnNames is isHeader for any spelling and order that parseHeader accepts.
+func hasColumnNames(key, value []byte) bool {
+	first, second := findColumn(string(bytes.TrimPrefix(key, []byte(byteOrderMark)))), findColumn(string(bytes.TrimPrefix(value, []byte(byteOrderMark))))
+	return min(first, second) == keyColumn && max(first, second) == valueColumn
+}
+
+// findColumn returns the column that a field of a header names, or -1.
+func findColumn(field string) int {
+	name := strings.TrimSpace(field)
+	return slices.IndexFunc(columnNames, func(columnName string) bool { return strings.EqualFold(name, columnName) })
+}
+
 type csvDecoder struct {
 	records *csv.Reader
+	quotes  quoteTracker
 	// fieldIndexes holds the index of each column in a record, or -1. It is nil until the header is read.
 	fieldIndexes []int
 	lastLine     int64
@@ -75,15 +88,13 @@ type csvDecoder struct {
 // newCSVDecoder takes the first delimiter of the file as that of all records.
 func newCSVDecoder(text *bufio.Reader, options ReadOptions) decodeFunc {
 	prefix, _ := text.Peek(bufferBytes) // The next read repeats an error.
-	if bytes.ContainsRune(prefix, '\r') && !bytes.ContainsRune(prefix, '\n') {
-		return func() (Row, error) { return Row{Line: 1}, errors.New("lines end with CR, expected LF or CRLF") }
-	}
-	d := &csvDecoder{records: csv.NewReader(transform.NewReader(text, &quoteTracker{})), ignoresOtherColumns: options.IgnoresOtherColumns}
+	d := &csvDecoder{ignoresOtherColumns: options.IgnoresOtherColumns}
+	d.records = csv.NewReader(transform.NewReader(text, &d.quotes))
 	d.records.FieldsPerRecord, d.records.ReuseRecord = -1, true
 	if options.HasNoHeader {
 		d.fieldIndexes = []int{keyColumn: 0, valueColumn: 1, encodingColumn: -1}
 		candidates, line := listFirstDelimiters(prefix)
-		if prefix = candidates; len(candidates) > 1 && candidates[0] != ',' {
+		if prefix = candidates; len(candidates) > 1 && (candidates[0] != ',' || slices.Contains(candidates, '\t')) {
 			return func() (Row, error) {
 				return Row{Line: line}, fmt.Errorf("any of %q may be the delimiter; add a header, or quote the fields of this row", candidates)
 			}
@@ -127,12 +138,13 @@ func (d *csvDecoder) decodeRow() (Row, error) {
 		} else if err != nil {
 			return Row{Line: d.lastLine + 1}, err
 		}
+		isFirstRecord := d.lastLine == 0
 		firstLine, _ := d.records.FieldPos(0)
 		d.lastLine = int64(firstLine)
 		switch {
 		case slices.ContainsFunc(fields, func(field string) bool { return !utf8.ValidString(field) }):
 			return Row{Line: d.lastLine}, errNotUnicode
-		case d.isIgnored(fields):
+		case isIgnored(fields, isFirstRecord || d.fieldIndexes == nil):
 		case d.fieldIndexes == nil:
 			if err := d.parseHeader(fields); err != nil {
 				return Row{Line: d.lastLine}, err
@@ -146,22 +158,21 @@ func (d *csvDecoder) decodeRow() (Row, error) {
 }
 
 // isIgnored holds for an empty record, and for the line with which a spreadsheet declares its delimiter.
-func (d *csvDecoder) isIgnored(fields []string) bool {
+func isIgnored(fields []string, precedesRows bool) bool {
 	if len(fields) == 1 {
 		return strings.TrimSpace(fields[0]) == ""
 	}
-	return !slices.ContainsFunc(fields[1:], func(field string) bool { return field != "" }) && (fields[0] == "" || d.fieldIndexes == nil && fields[0] == "sep=")
+	return !slices.ContainsFunc(fields[1:], func(field string) bool { return field != "" }) && (fields[0] == "" || precedesRows && fields[0] == "sep=")
 }
 
 func (d *csvDecoder) parseHeader(fields []string) error {
 	d.fieldIndexes, d.headerFieldCount = []int{-1, -1, -1}, len(fields)
 	isValid := true
 	for index, field := range fields {
-		name := strings.ToLower(strings.TrimSpace(field))
 		d.hasPaddedHeader = d.hasPaddedHeader || index > 0 && strings.HasPrefix(field, " ")
-		if column := slices.Index(columnNames, name); column >= 0 && d.fieldIndexes[column] < 0 {
+		if column := findColumn(field); column >= 0 && d.fieldIndexes[column] < 0 {
 			d.fieldIndexes[column] = index
-		} else if column >= 0 || name != "" && !d.ignoresOtherColumns {
+		} else if column >= 0 || strings.TrimSpace(field) != "" && !d.ignoresOtherColumns {
 			isValid = false
 		}
 	}
@@ -186,7 +197,9 @@ func (d *csvDecoder) parseRecord(fields []string) (row Row, err error) {
 	}
 	row.Key, row.Value = []byte(fields[d.fieldIndexes[keyColumn]]), []byte(fields[d.fieldIndexes[valueColumn]])
 	switch index := d.fieldIndexes[encodingColumn]; {
-	case isHeader(row.Key, row.Value):
+	case d.mayBeTruncated(fields):
+		err = errors.New("the file ends within this row, as an interrupted export does; if the row is complete, add a line ending")
+	case isHeader(row.Key, row.Value) || (index < 0 || index >= len(fields)) && hasColumnNames(row.Key, row.Value):
 		err = errors.New("row repeats the header; import each file by itself, and without --no-header")
 	case index < 0 || index >= len(fields) || strings.TrimSpace(fields[index]) == "":
 	case strings.EqualFold(strings.TrimSpace(fields[index]), base64Encoding):
@@ -199,15 +212,31 @@ func (d *csvDecoder) parseRecord(fields []string) (row Row, err error) {
 	return row, err
 }
 
-// quoteTracker corrects two properties of encoding/csv, which buffers a record of any length, and drops
-// a carriage return before a line feed even inside quotes. It adds one there.
+// mayBeTruncated holds for a last record without a line ending, if it is the prefix of another row that csvWriter writes.
+func (d *csvDecoder) mayBeTruncated(fields []string) bool {
+	if d.quotes.recordBytes == 0 || d.records.InputOffset() < d.quotes.writtenBytes || d.fieldIndexes[encodingColumn] != encodingColumn {
+		return false
+	}
+	if len(fields) <= encodingColumn {
+		return true
+	}
+	_, keyErr := base64.StdEncoding.DecodeString(fields[keyColumn])
+	_, valueErr := base64.StdEncoding.DecodeString(fields[valueColumn])
+	return fields[encodingColumn] == "" && keyErr == nil && valueErr == nil
+}
+
+// quoteTracker corrects three properties of encoding/csv. That buffers a record of any length, and stores a
+// carriage return outside quotes. It also drops one before a line feed even inside quotes, so this adds one there.
 type quoteTracker struct {
 	transform.NopResetter
-	isQuoted    bool
-	recordBytes int
+	isQuoted, expectsLineFeed bool
+	// recordBytes have followed the last line ending.
+	recordBytes  int
+	writtenBytes int64
 }
 
 func (t *quoteTracker) Transform(destination, source []byte, _ bool) (writtenCount, readCount int, err error) {
+	defer func() { t.writtenBytes += int64(writtenCount) }()
 	for index, character := range source {
 		if writtenCount+2 > len(destination) {
 			return writtenCount, index, transform.ErrShortDst
@@ -215,6 +244,8 @@ func (t *quoteTracker) Transform(destination, source []byte, _ bool) (writtenCou
 		switch t.recordBytes++; {
 		case t.recordBytes > maxRecordBytes:
 			return writtenCount, index, errRecordTooLong
+		case t.expectsLineFeed && character != '\n':
+			return writtenCount, index, errors.New("lines end with CR or CR CR LF, or a field has a CR outside quotes; expected LF or CRLF")
 		case character == '"':
 			t.isQuoted = !t.isQuoted
 		case character == '\n' && t.isQuoted:
@@ -223,7 +254,7 @@ func (t *quoteTracker) Transform(destination, source []byte, _ bool) (writtenCou
 		case character == '\n':
 			t.recordBytes = 0
 		}
-		destination[writtenCount] = character
+		destination[writtenCount], t.expectsLineFeed = character, character == '\r' && !t.isQuoted
 		writtenCount++
 	}
 	return writtenCount, len(source), nil
