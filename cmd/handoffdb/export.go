@@ -168,8 +168,8 @@ func newExportPlanDeleteCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, _ *admin.Admin) error {
-				return database.CloseDetachedSnapshot(ctx, part.Snapshot)
+			return runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, cluster *admin.Admin) error {
+				return part.DeletePlan(ctx, database, cluster.GetRouter())
 			})
 		},
 	}

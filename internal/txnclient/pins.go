@@ -82,3 +82,8 @@ func (p *Pins) advanceClocks(ctx context.Context, timestamp int64) error {
 	read := &api.Request{Body: &api.Request_Read{Read: &api.Read{SnapshotId: p.SnapshotID, Timestamp: timestamp}}}
 	return p.Cluster.Router.VisitRange(ctx, p.Bounds.Start, p.Bounds.End, read, 0, func(call *router.Call) error { return call.Err })
 }
+
+// UnpinRange returns once each partition of [start, end) has acknowledged that it has no pin of the snapshot.
+func UnpinRange(ctx context.Context, routes *router.Router, snapshotID uint64, start, end []byte) error {
+	return routes.VisitRange(ctx, start, end, newUnpinRequest(snapshotID), 0, func(call *router.Call) error { return call.Err })
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/txnclient"
 )
 
 // Part is a key range of a snapshot that any process can read.
@@ -79,4 +80,17 @@ func (p Part) Scan(ctx context.Context, database *client.Client) iter.Seq2[clien
 			}
 		}
 	}
+}
+
+// DeletePlan returns once all partitions have closed the snapshot of the part.
+func (p Part) DeletePlan(ctx context.Context, database *client.Client, routes *router.Router) error {
+	// This checks the token, but only queues the requests.
+	if err := database.CloseDetachedSnapshot(ctx, p.Snapshot); err != nil {
+		return err
+	}
+	state, err := txnclient.DecodeSnapshotToken(p.Snapshot)
+	if err != nil || state.IsNamed || !api.IsBeforeEnd(state.Start, state.End) {
+		return err
+	}
+	return txnclient.UnpinRange(ctx, routes, state.SnapshotId, state.PinnedStart, state.PinnedEnd)
 }
