@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 )
 
@@ -43,7 +44,7 @@ func TestSuccessorContinuesAfterLastCommittedCursor(t *testing.T) {
 	connection := kgo.SeedBrokers(broker.ListenAddrs()...)
 	openSink := func(expectedCursor string) *Sink {
 		sink, err := Open(ctx, Config{
-			Connection: []kgo.Opt{connection}, Topic: "changes", CursorTopic: "cursors", ID: "sink",
+			Connection: []kgo.Opt{connection}, Topic: "changes", CursorTopic: "cursors", Feed: &api.Feed{Name: "all"},
 			EncodeChange: func(client.FeedEvent, client.Change) []byte { return nil },
 		})
 		require.NoError(t, err)
