@@ -13,6 +13,8 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/feedclient"
 	"github.com/handoffdb/handoffdb/internal/kafkasink"
 )
 
@@ -38,8 +40,13 @@ Consumers must use isolation.level=read_committed.`,
 			if config.Connection, err = connectionFlags.listOptions(); err != nil {
 				return err
 			}
-			// A sink for another range has another cursor.
-			config.ID, config.Timeout = fmt.Sprintf("handoffdb/%s/%s/%x/%x", arguments[0], config.Topic, options.Start, options.End), requestTimeout
+			config.Start, config.End, config.Timeout = options.Start, options.End, requestTimeout
+			if err := runConnected(command, admin.Connect, func(ctx context.Context, cluster *admin.Admin) (err error) {
+				config.Feed, err = feedclient.GetFeed(ctx, cluster.GetRouter(), arguments[0])
+				return err
+			}); err != nil {
+				return err
+			}
 			return runConnected(command, client.Connect, func(_ context.Context, database *client.Client) error {
 				sink, err := kafkasink.Open(command.Context(), config)
 				if err != nil {

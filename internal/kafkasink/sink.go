@@ -4,21 +4,21 @@
 // a compacted topic, under the sink's transactional ID. A starting sink commits a marker there, which fences
 // its predecessor and aborts that one's open transaction. It then reads up to the marker, and so sees the
 // last committed cursor even while other sinks have open transactions.
+//
+// Invariant: a key goes to the same partition of the topic in every process, since the cursor has the partition count.
 package kafkasink
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 )
 
@@ -39,8 +39,9 @@ type Config struct {
 	Connection []kgo.Opt
 	// Topic must exist. CursorTopic is created if it does not.
 	Topic, CursorTopic string
-	// ID is the transactional ID, and the key of the cursor.
-	ID string
+	Feed               *api.Feed
+	// Start and End are those of client.FeedOptions.
+	Start, End []byte
 	// MaxBatchBytes also bounds one record.
 	MaxBatchBytes int32
 	// Timeout bounds each wait for the brokers. 0 is unlimited.
@@ -53,25 +54,56 @@ type Config struct {
 type Sink struct {
 	config Config
 	kafka  *kgo.Client
+	// id is the transactional ID, and the key of the cursor.
+	id string
+	// partitionCount partitions of the topic get changes.
+	partitionCount int
 	// Cursor is the last one that this sink or a predecessor has committed, or "".
 	Cursor string
 }
 
-// Open takes over from any earlier sink with the same ID.
+// Open takes over from any earlier sink with the same feed, topic and range.
 func Open(ctx context.Context, config Config) (*Sink, error) {
+	return openWithID(ctx, config, config.formatID(config.Start, config.End))
+}
+
+// openWithID fences id, and continues under the ID that has the range's cursor, or else under the default one.
+// A sink of format version 4 takes its ID from the spelling of the range.
+func openWithID(ctx context.Context, config Config, id string) (*Sink, error) {
 	kafka, err := kgo.NewClient(append([]kgo.Opt{
-		kgo.TransactionalID(config.ID), kgo.TransactionTimeout(transactionTimeout), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
+		kgo.TransactionalID(id), kgo.TransactionTimeout(transactionTimeout), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		kgo.ProducerBatchMaxBytes(cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes)), kgo.MaxBufferedBytes(maxBufferedBytes),
+		kgo.KeepControlRecords(), kgo.FetchMaxPartitionBytes(maxCursorFetchBytes),
 	}, config.Connection...)...)
 	if err != nil {
 		return nil, err
 	}
-	s := &Sink{config: config, kafka: kafka}
-	if err := s.callWithTimeout(ctx, s.loadCursor); err != nil {
+	s := &Sink{config: config, kafka: kafka, id: id}
+	cursor, err := s.loadCursor(ctx)
+	selectedID := config.getDefaultID()
+	if cursor != nil {
+		selectedID, err = string(cursor.Key), s.continueFrom(cursor)
+	}
+	if err == nil && selectedID != id {
 		s.Close()
-		return nil, fmt.Errorf("read cursor %q from Kafka topic %q: %w", config.ID, config.CursorTopic, err)
+		return openWithID(ctx, config, selectedID)
+	}
+	if err != nil {
+		s.Close()
+		return nil, fmt.Errorf("read cursor %q from Kafka topic %q: %w", id, config.CursorTopic, err)
 	}
 	return s, nil
+}
+
+func (s *Sink) loadCursor(ctx context.Context) (*kgo.Record, error) {
+	if err := s.callWithTimeout(ctx, s.prepareTopics); err != nil {
+		return nil, err
+	}
+	cursorsByID, err := s.readCursors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.config.selectCursor(cursorsByID)
 }
 
 // Close aborts any open transaction, which would otherwise block the topic's consumers until the next Open.
@@ -95,49 +127,9 @@ func (s *Sink) callWithTimeout(ctx context.Context, call func(context.Context) e
 	return call(ctx)
 }
 
-func (s *Sink) loadCursor(ctx context.Context) error {
-	topic, admin := s.config.CursorTopic, kadm.NewClient(s.kafka)
-	existing, err := admin.ListTopics(ctx, topic)
-	if err == nil && !existing.Has(topic) {
-		const defaultReplicationFactor = -1
-		_, err = admin.CreateTopic(ctx, 1, defaultReplicationFactor, map[string]*string{"cleanup.policy": new("compact")}, topic)
-	}
-	if err != nil && !errors.Is(err, kerr.TopicAlreadyExists) {
-		return err
-	}
-	// The marker has another key, so that compaction keeps the cursor.
-	markerKey, marker := s.config.ID+" start", rand.Text()
-	if err := s.kafka.BeginTransaction(); err != nil {
-		return err
-	}
-	if err := s.commitWithRecord(ctx, markerKey, marker); err != nil {
-		return err
-	}
-	if existing, err = admin.ListTopics(ctx, topic); err != nil {
-		return err
-	} else if count := len(existing[topic].Partitions); count != 1 {
-		return fmt.Errorf("the topic has %d partitions, expected 1", count)
-	}
-	s.kafka.AddConsumeTopics(topic)
-	defer s.kafka.PurgeTopicsFromConsuming(topic)
-	for {
-		fetches := s.kafka.PollFetches(ctx)
-		if err := fetches.Err(); err != nil {
-			return err
-		}
-		for record := range fetches.RecordsAll() {
-			if string(record.Key) == s.config.ID {
-				s.Cursor = string(record.Value)
-			} else if string(record.Key) == markerKey && string(record.Value) == marker {
-				return nil
-			}
-		}
-	}
-}
-
 // commitWithRecord ends the open transaction with a record in the cursor topic.
-func (s *Sink) commitWithRecord(ctx context.Context, key, value string) error {
-	record := &kgo.Record{Topic: s.config.CursorTopic, Key: []byte(key), Value: []byte(value)}
+func (s *Sink) commitWithRecord(ctx context.Context, record *kgo.Record) error {
+	record.Topic = s.config.CursorTopic
 	if err := s.kafka.ProduceSync(ctx, record).FirstErr(); err != nil {
 		return err
 	}
@@ -146,6 +138,15 @@ func (s *Sink) commitWithRecord(ctx context.Context, key, value string) error {
 
 // CopyEvents produces events, which must start at Cursor, until they end or an error occurs.
 func (s *Sink) CopyEvents(ctx context.Context, events iter.Seq2[client.FeedEvent, error]) error {
+	// A record's context must outlast its delivery, so only a blocked Produce cancels it.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	produceTimeout := cmp.Or(s.config.Timeout, math.MaxInt64)
+	produceTimer := time.AfterFunc(math.MaxInt64, func() {
+		cancel(fmt.Errorf("the brokers have accepted no record for %v: %w", produceTimeout, context.DeadlineExceeded))
+	})
+	defer produceTimer.Stop()
+	partitioner := kgo.StickyKeyPartitioner(nil).ForTopic(s.config.Topic)
 	var open *kgo.FirstErrPromise
 	var commitTime time.Time
 	for event, err := range events {
@@ -162,7 +163,13 @@ func (s *Sink) CopyEvents(ctx context.Context, events iter.Seq2[client.FeedEvent
 			open = kgo.AbortingFirstErrPromise(s.kafka)
 		}
 		for _, change := range event.Changes {
-			s.kafka.Produce(ctx, &kgo.Record{Topic: s.config.Topic, Key: change.Key, Value: s.config.EncodeChange(event, change)}, open.Promise())
+			record := &kgo.Record{Topic: s.config.Topic, Key: change.Key, Value: s.config.EncodeChange(event, change)}
+			record.Partition = int32(partitioner.Partition(record, s.partitionCount))
+			produceTimer.Reset(produceTimeout)
+			s.kafka.Produce(ctx, record, open.Promise())
+		}
+		if produceTimer.Stop(); ctx.Err() != nil {
+			return fmt.Errorf("write to Kafka topic %q: %w", s.config.Topic, context.Cause(ctx))
 		}
 		if event.Kind == client.FeedResolved {
 			if err := s.callWithTimeout(ctx, func(ctx context.Context) error { return s.commitCursor(ctx, open, event.Cursor) }); err != nil {
@@ -182,5 +189,5 @@ func (s *Sink) commitCursor(ctx context.Context, records *kgo.FirstErrPromise, c
 	if err := records.Err(); err != nil {
 		return err
 	}
-	return s.commitWithRecord(ctx, s.config.ID, cursor)
+	return s.commitWithRecord(ctx, s.newCursorRecord(cursor))
 }
