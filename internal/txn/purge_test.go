@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/txn/purge"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
@@ -46,7 +47,8 @@ func TestPurgeKeepsCommitUntilItsTimestampIsResolved(t *testing.T) {
 	// The commit's timestamp is far ahead of its start time.
 	txn, timestamp := f.begin(), f.GetWallTime()+int64(100*f.resources.Settings.Retention)
 	txn.prepare(newPut("a", "1"))
-	txn.finishCommitted(timestamp)
+	txn.forceOutcome()
+	f.AnswerPeerCalls(&api.Response{Outcome: &api.Outcome{State: prepared, Timestamp: timestamp, Participants: []uint64{1, 2}}})
 	f.advanceTime(2 * f.resources.Settings.Retention)
 	for _, resolvedBefore := range []int64{f.GetWallTime(), timestamp, timestamp + 1} {
 		f.requireState(txn.forceOutcome(), committed)

@@ -16,7 +16,8 @@ func (f *fixture) syncSnapshots(version int64, snapshots ...*api.NamedSnapshot) 
 }
 
 func TestEarlyNamedReadDoesNotExcludeLaterCommits(t *testing.T) {
-	const delay = maxUnverifiedLead / 2
+	// A client may advance a clock by this much.
+	const delay = time.Second / 2
 	f := newFixture(t)
 	timestamp := f.GetWallTime() + int64(delay)
 	require.Len(t, f.syncSnapshots(1, &api.NamedSnapshot{Id: 1, Timestamp: timestamp}), 1)
