@@ -15,7 +15,8 @@
 //	api.IdleTimeout   Aborted
 //
 // A participant without a record refuses a forced commit only once its own node finds the transaction
-// silent. A commit is therefore not lost to any queue, in the client, a socket or a node.
+// silent. A commit is therefore not lost to any queue, in the client, a socket or a node. Package resolver
+// bounds that wait for a restricted certificate.
 //
 // # Invariants
 //

@@ -12,12 +12,21 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
+// A prepare record delays all feeds of its partition, and the archive. These bound its age if the transaction
+// belongs to a restricted certificate, whose client also chooses the transaction's timeout.
+const (
+	// maxRestrictedLeaseDelay ends the wait for a commit that has not reached its partition.
+	maxRestrictedLeaseDelay = 2 * service.AbandonedDelay
+	// maxRestrictedCommitDelay ends the wait for one that is executing, which a client can restart at will.
+	maxRestrictedCommitDelay = 30 * time.Second
+)
+
 // queryRound is one round of asking for the outcome of a prepared transaction.
 type queryRound struct {
 	startTime time.Duration
 	// isForcing and isConflict are the fields of the round's status queries.
 	isForcing, isConflict bool
-	// leaseKey is zero if a client has asked for the end of the transaction, which no lease delays.
+	// leaseKey is zero if no lease may delay the end of the transaction, as when a client has asked for it.
 	leaseKey lease.Key
 	// isBudgeted is set if the round counts against maxSweepRoundRate.
 	isBudgeted bool
@@ -104,13 +113,13 @@ func (s *Service) startRound(r *Record, forcesOutcome, isConflict bool) {
 	s.leader.Metrics.Increment(metrics.Resolutions)
 	// Otherwise each renewal of a subscription would be followed by a forcing round.
 	forcesOutcome = forcesOutcome || r.lastRound != nil && r.lastRound.isForcing && r.lastRound.hasSubscription
-	isConflict = isConflict || forcesOutcome && r.mustAbortPendingCommit
+	isConflict = isConflict || forcesOutcome && (r.mustAbortPendingCommit || s.exceedsRestrictedAge(r, maxRestrictedCommitDelay))
 	round := &queryRound{
 		startTime: s.leader.Loop.Now(), isForcing: forcesOutcome, isConflict: isConflict, prepareTimestamp: s.leader.Partition.Prepared.Get(r.ID).Record.Timestamp,
 		participants: []uint64{s.leader.PartitionID}, lossCountsByID: map[uint64]uint64{s.leader.PartitionID: 0}, observers: slices.Clone(r.Observers),
 		queryQueue: s.newQueryQueue(r),
 	}
-	if !r.hasAbortReport && !slices.ContainsFunc(r.Observers, isForcingQueryWithoutSession) {
+	if !r.hasAbortReport && !s.exceedsRestrictedAge(r, maxRestrictedLeaseDelay) && !slices.ContainsFunc(r.Observers, isForcingQueryWithoutSession) {
 		round.leaseKey = r.Owner.GetLeaseKey()
 	}
 	r.lastRound, r.hasForcedOutcome = round, r.hasForcedOutcome || forcesOutcome
@@ -122,6 +131,11 @@ func (s *Service) startRound(r *Record, forcesOutcome, isConflict bool) {
 		s.countPrepared(r, round, s.records.GetPreparedOutcome(r.ID))
 		s.sendQueuedQueries(r, round)
 	}
+}
+
+// exceedsRestrictedAge reports whether r belongs to a restricted certificate, and has been prepared for maxAge.
+func (s *Service) exceedsRestrictedAge(r *Record, maxAge time.Duration) bool {
+	return r.ID.GetOwnerTag() != 0 && s.leader.Loop.Now()-s.leader.Partition.Prepared.Get(r.ID).Time >= maxAge
 }
 
 // sendQueuedQueries sends those queries of the coordinator's round that its queue has room for.
