@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"slices"
@@ -47,6 +48,14 @@ func (a Affiliation) String() string {
 
 // GetClusterIdentity returns the identity, which is empty at format version 1.
 func (r *ClusterRecord) GetClusterIdentity() ClusterIdentity { return ClusterIdentity(r.GetIdentity()) }
+
+// SigningKey is the same on all nodes of a cluster.
+type SigningKey [sha256.Size]byte
+
+// DeriveSigningKey hashes the record's random values. Of the clients, only an administrator can read the tickets.
+func (r *ClusterRecord) DeriveSigningKey() SigningKey {
+	return sha256.Sum256(MustMarshal(&ClusterRecord{Identity: r.GetIdentity(), FounderTickets: r.GetFounderTickets(), ParticipantLineages: r.GetParticipantLineages()}))
+}
 
 // GetAffiliation returns what a node with this record states in handshakes.
 func (r *ClusterRecord) GetAffiliation() Affiliation {

@@ -119,9 +119,12 @@ type Cut struct {
 	PartitionIds   []uint64           `protobuf:"varint,13,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
 	RelayedReplies []*RelayedCutReply `protobuf:"bytes,14,rep,name=relayed_replies,json=relayedReplies,proto3" json:"relayed_replies,omitempty"`
 	// A survey that creates a group also adds the loop's other leaders that have the snapshot's pin.
-	IncludesLoop  bool `protobuf:"varint,15,opt,name=includes_loop,json=includesLoop,proto3" json:"includes_loop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncludesLoop bool `protobuf:"varint,15,opt,name=includes_loop,json=includesLoop,proto3" json:"includes_loop,omitempty"`
+	// In a relayed request: the coordinator's signature of timestamp. Without it, a client
+	// can advance a clock to at most a second after the wall time.
+	TimestampSignature uint64 `protobuf:"fixed64,16,opt,name=timestamp_signature,json=timestampSignature,proto3" json:"timestamp_signature,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -259,6 +262,13 @@ func (x *Cut) GetIncludesLoop() bool {
 	return false
 }
 
+func (x *Cut) GetTimestampSignature() uint64 {
+	if x != nil {
+		return x.TimestampSignature
+	}
+	return 0
+}
+
 type CutReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
@@ -277,8 +287,10 @@ type CutReply struct {
 	RelayedRequests []*RelayedCut `protobuf:"bytes,8,rep,name=relayed_requests,json=relayedRequests,proto3" json:"relayed_requests,omitempty"`
 	// The partitions that Cut.includes_loop has added.
 	IncludedPartitions []*CutPartition `protobuf:"bytes,9,rep,name=included_partitions,json=includedPartitions,proto3" json:"included_partitions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a reply to a client: as Cut.timestamp_signature, for clock.
+	ClockSignature uint64 `protobuf:"fixed64,10,opt,name=clock_signature,json=clockSignature,proto3" json:"clock_signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CutReply) Reset() {
@@ -372,6 +384,13 @@ func (x *CutReply) GetIncludedPartitions() []*CutPartition {
 		return x.IncludedPartitions
 	}
 	return nil
+}
+
+func (x *CutReply) GetClockSignature() uint64 {
+	if x != nil {
+		return x.ClockSignature
+	}
+	return 0
 }
 
 type CutPartition struct {
@@ -658,7 +677,7 @@ var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\thandoffdb\"\x95\x04\n" +
+	"\tcut.proto\x12\thandoffdb\"\xc6\x04\n" +
 	"\x03Cut\x12&\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x12.handoffdb.CutStepR\x04step\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
@@ -676,7 +695,8 @@ const file_cut_proto_rawDesc = "" +
 	"\x0eattempt_number\x18\f \x01(\x04R\rattemptNumber\x12#\n" +
 	"\rpartition_ids\x18\r \x03(\x04R\fpartitionIds\x12C\n" +
 	"\x0frelayed_replies\x18\x0e \x03(\v2\x1a.handoffdb.RelayedCutReplyR\x0erelayedReplies\x12#\n" +
-	"\rincludes_loop\x18\x0f \x01(\bR\fincludesLoop\"\x81\x03\n" +
+	"\rincludes_loop\x18\x0f \x01(\bR\fincludesLoop\x12/\n" +
+	"\x13timestamp_signature\x18\x10 \x01(\x06R\x12timestampSignature\"\xaa\x03\n" +
 	"\bCutReply\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1f\n" +
 	"\vis_unpinned\x18\x02 \x01(\bR\n" +
@@ -688,7 +708,9 @@ const file_cut_proto_rawDesc = "" +
 	"\n" +
 	"is_pending\x18\a \x01(\bR\tisPending\x12@\n" +
 	"\x10relayed_requests\x18\b \x03(\v2\x15.handoffdb.RelayedCutR\x0frelayedRequests\x12H\n" +
-	"\x13included_partitions\x18\t \x03(\v2\x17.handoffdb.CutPartitionR\x12includedPartitions\"I\n" +
+	"\x13included_partitions\x18\t \x03(\v2\x17.handoffdb.CutPartitionR\x12includedPartitions\x12'\n" +
+	"\x0fclock_signature\x18\n" +
+	" \x01(\x06R\x0eclockSignature\"I\n" +
 	"\fCutPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\"y\n" +

@@ -49,6 +49,14 @@ func (m *Cut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimestampSignature != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimestampSignature))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.IncludesLoop {
 		i--
 		if m.IncludesLoop {
@@ -194,6 +202,12 @@ func (m *CutReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockSignature != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockSignature))
+		i--
+		dAtA[i] = 0x51
 	}
 	if len(m.IncludedPartitions) > 0 {
 		for iNdEx := len(m.IncludedPartitions) - 1; iNdEx >= 0; iNdEx-- {
@@ -610,6 +624,9 @@ func (m *Cut) SizeVT() (n int) {
 	if m.IncludesLoop {
 		n += 2
 	}
+	if m.TimestampSignature != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -659,6 +676,9 @@ func (m *CutReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClockSignature != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1160,6 +1180,16 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesLoop = bool(v != 0)
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampSignature", wireType)
+			}
+			m.TimestampSignature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimestampSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1478,6 +1508,16 @@ func (m *CutReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSignature", wireType)
+			}
+			m.ClockSignature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2456,6 +2496,16 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IncludesLoop = bool(v != 0)
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampSignature", wireType)
+			}
+			m.TimestampSignature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimestampSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2774,6 +2824,16 @@ func (m *CutReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSignature", wireType)
+			}
+			m.ClockSignature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

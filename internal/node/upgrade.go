@@ -24,7 +24,7 @@ import (
 func (n *Node) GetClusterRecord() *api.ClusterRecord { return n.record.Load() }
 
 func (n *Node) publishClusterTag() {
-	n.replicas.SetClusterTag(api.NewTransactionTag(api.ClusterIdentity(n.GetClusterRecord().GetIdentity())))
+	n.replicas.SetClusterTag(api.NewTransactionTag(api.ClusterIdentity(n.GetClusterRecord().GetIdentity())), n.GetClusterRecord().DeriveSigningKey())
 }
 
 // IsKnown reports whether nodeID is in the directory, as a member or a removed one.

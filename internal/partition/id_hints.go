@@ -2,10 +2,10 @@ package partition
 
 import "github.com/handoffdb/handoffdb/api"
 
-// SetClusterTag passes tag to the leaders.
-func (s *ReplicaStore) SetClusterTag(tag api.TransactionTag) {
+// SetClusterTag passes tag and key to the leaders.
+func (s *ReplicaStore) SetClusterTag(tag api.TransactionTag, key api.SigningKey) {
 	for _, w := range s.workers {
-		w.loop.Post(func() { w.resources.ClusterTag = tag })
+		w.loop.Post(func() { w.resources.ClusterTag, w.resources.SigningKey = tag, key })
 	}
 }
 

@@ -3,7 +3,6 @@ package txn
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -71,13 +70,10 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 	}
 }
 
-// maxClientLead bounds how far a client can move a partition's clock past the wall time.
-const maxClientLead = time.Second
-
 // getMinTimestamp orders commit after its client's earlier ones, whose leaders may have faster clocks.
 func (m *Manager) getMinTimestamp(commit *api.Commit) int64 {
 	timestamp := m.GetClampedTime()
-	if commit.PreviousTimestamp <= timestamp+int64(maxClientLead) {
+	if commit.PreviousTimestamp <= m.leader.GetMaxClientTimestamp() {
 		timestamp = max(timestamp, commit.PreviousTimestamp+1)
 	}
 	return max(timestamp, m.cuts.GetMinCommitTimestamp())
@@ -273,6 +269,7 @@ func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 	} else if c := m.transactionsByID[id]; c != nil && c.state == statePrepared {
 		if err := m.checkCommittedOutcome(c, outcome); err != nil {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
+			m.resolver.RefreshPrepared(&c.record, false)
 			return
 		}
 		m.logCommittedOutcome(c, outcome)
@@ -280,10 +277,10 @@ func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 	call.Respond(&api.Response{})
 }
 
-// checkCommittedOutcome refuses a commit that cannot be that of prepared transaction c.
-// Resolution then finds the true one.
+// checkCommittedOutcome refuses a commit that cannot be that of prepared transaction c, or whose
+// timestamp only the prepare records can confirm. Resolution then finds the true one.
 func (m *Manager) checkCommittedOutcome(c *transaction, outcome *api.Outcome) error {
-	if low, high := m.partition.Prepared.Get(c.ID).Record.Timestamp, m.leader.GetMaxTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
+	if low, high := m.partition.Prepared.Get(c.ID).Record.Timestamp, m.leader.GetMaxClientTimestamp(); outcome.Timestamp < low || outcome.Timestamp > high {
 		return fmt.Errorf("commit timestamp is %d, expected %d to %d", outcome.Timestamp, low, high)
 	}
 	// Only the listed participants apply their writes, and the coordinator keeps the outcome only for them.

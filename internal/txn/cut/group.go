@@ -17,6 +17,8 @@ const maxCutProposalCount = 32
 // cutGroup holds the leaders of one loop that a cut has surveyed. It exists while it has members.
 type cutGroup struct {
 	*service.Environment
+	// leader is that of the latest member, which may have left. Its clock only bounds the unsigned timestamps.
+	leader    *service.Leadership
 	registry  *Groups
 	id, cutID uint64
 	// membersByID is keyed by partition.
@@ -63,10 +65,9 @@ type cutAttempt struct {
 // HandleCall reports whether call is a step for a group of this loop, and executes it if so.
 // The addressed partition need not have its leader here.
 func (r *Groups) HandleCall(call service.Call) (isHandled bool) {
-	request := call.GetRequest().GetCut()
-	group := r.findCutGroup(request)
+	group := r.findCutGroup(call.GetRequest().GetCut())
 	if group != nil {
-		group.handleStep(request, newCutResponder(call))
+		executeCall(group.leader, call, group.handleStep)
 	}
 	return group != nil
 }

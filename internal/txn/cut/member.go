@@ -8,7 +8,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
-	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // maxSwitchDelay bounds how long a cut keeps a planned switch from starting its handoff.
@@ -26,17 +25,6 @@ type cutMember struct {
 	// firstStepTime and lastStepTime span the latest series of steps that no logged cut has followed.
 	firstStepTime, lastStepTime time.Duration
 	isAwaited                   bool
-}
-
-// newCutResponder answers call. A nil reply is for a copy of a step that another copy answers.
-func newCutResponder(call service.Call) func(*api.CutReply) {
-	return func(reply *api.CutReply) {
-		if reply == nil {
-			call.Respond(nil)
-		} else {
-			call.Respond(&api.Response{CutReply: reply})
-		}
-	}
 }
 
 func (s *Service) handleCut(request *api.Cut, respond func(*api.CutReply)) {
@@ -88,6 +76,7 @@ func (s *Service) joinCut(survey *api.Cut) {
 	if member == nil {
 		member = &cutMember{service: s, group: s.groups.getOrAddCutGroup(s.leader.Environment, survey.CutId), snapshotID: survey.SnapshotId}
 		member.group.membersByID[s.leader.PartitionID], s.members = member, append(s.members, member)
+		member.group.leader = s.leader
 	}
 	member.recordStep()
 }

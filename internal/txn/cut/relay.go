@@ -23,6 +23,7 @@ func (k *cutCoordinator) relayRequest(partitionID uint64, request *api.Cut, answ
 	id := k.leader.Runtime.GetRandom()
 	callbacksByID[id] = answered
 	k.leader.Loop.After(maxRoundTimeout, func() { delete(callbacksByID, id) })
+	request.TimestampSignature = signTimestamp(k.leader.Environment, request.Timestamp)
 	k.relay.requests = append(k.relay.requests, &api.RelayedCut{Id: id, PartitionId: partitionID, Request: api.MustMarshal(request)})
 }
 
@@ -40,8 +41,12 @@ func (s *Service) handleRelayPoll(poll *api.Cut, respond func(*api.CutReply)) {
 	relay.answerPoll(nil)
 	relay.respond = respond
 	for _, relayed := range poll.RelayedReplies {
-		if answered := relay.callbacksByID[relayed.Id]; answered != nil {
+		switch answered := relay.callbacksByID[relayed.Id]; {
+		case answered == nil:
+		case isTrustedTimestamp(s.leader, relayed.Reply.GetClock(), relayed.Reply.GetClockSignature()):
 			answered(relayed.Reply)
+		default:
+			answered(&api.CutReply{})
 		}
 	}
 	relay.flushRequests()

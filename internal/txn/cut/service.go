@@ -47,7 +47,7 @@ func NewService(leader *service.Leadership, peers service.PartitionCaller, clust
 
 // HandleCall executes an api.Cut.
 func (s *Service) HandleCall(call service.Call) {
-	s.handleCut(call.GetRequest().GetCut(), newCutResponder(call))
+	executeCall(s.leader, call, s.handleCut)
 }
 
 // Tick implements service.Service.

@@ -13,6 +13,8 @@ type Call interface {
 	GetArrivalTime() time.Duration
 	// GetClient describes the sender for an operator, or returns "".
 	GetClient() string
+	// IsFromClient is false for the request of another partition, and for a one-way request that a node has forwarded.
+	IsFromClient() bool
 	// Respond sends response, or nothing if it is nil. Later calls are ignored.
 	Respond(response *api.Response)
 	// ReserveResult reports whether the client has room for a result of byteCount bytes,

@@ -49,6 +49,8 @@ type Environment struct {
 	GetClampedTime func() int64
 	// ClusterTag is the cluster's current tag, or 0 if it is unknown.
 	ClusterTag api.TransactionTag
+	// SigningKey is the result of api.ClusterRecord.DeriveSigningKey.
+	SigningKey api.SigningKey
 	// GetRoute returns the route of a partition in the node's directory, or nil.
 	GetRoute func(partitionID uint64) *api.Route
 

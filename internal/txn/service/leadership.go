@@ -18,9 +18,14 @@ const (
 	AbandonedDelay = 2 * time.Second
 	// SweepInterval spaces the sweeps, which check the deadlines of all transactions.
 	SweepInterval = 500 * time.Millisecond
-	// MaxClockLead is how far a client's timestamp may move a partition's clock past
+	// MaxClockLead is how far another partition may move a partition's clock past
 	// the wall clock. It exceeds any skew, and keeps the clock from overflowing.
 	MaxClockLead = 100 * 365 * 24 * time.Hour
+	// maxClientLead is how far a client may move a partition's clock past the wall time.
+	maxClientLead = time.Second
+	// maxClientStep is how far a client may move a clock that is further ahead already. It covers the commits
+	// by which such clocks differ. A step takes a replication round, so steps cannot outrun the wall time.
+	maxClientStep = 10 * time.Microsecond
 )
 
 // Leadership is one uninterrupted period in which a replica leads its partition. It starts from the
@@ -106,9 +111,17 @@ func (l *Leadership) RespondAsLeader(call Call, response *api.Response) {
 	l.ConfirmLeadership(func() { call.Respond(response) })
 }
 
-// GetMaxTimestamp returns the highest timestamp that is accepted from a client.
+// GetMaxTimestamp returns the highest timestamp that is accepted from another partition.
 func (l *Leadership) GetMaxTimestamp() int64 {
-	return max(l.Partition.State.Clock, l.Runtime.GetWallTime()+int64(MaxClockLead))
+	return max(l.Partition.State.Clock, l.GetClampedTime()+int64(MaxClockLead))
+}
+
+// GetMaxClientTimestamp returns the highest timestamp that is accepted from a client.
+//
+// Invariant: a higher one reaches a clock only after another partition has reported it. No clock
+// returns from a timestamp, and all others follow the highest.
+func (l *Leadership) GetMaxClientTimestamp() int64 {
+	return max(l.Partition.State.Clock+int64(maxClientStep), l.GetClampedTime()+int64(maxClientLead))
 }
 
 // RejectIfInactive answers call if the cluster has not activated feature, whose plural name is featureName.

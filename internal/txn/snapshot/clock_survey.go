@@ -7,10 +7,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
-// maxUnverifiedLead is how far a snapshot read may move a partition's clock past the wall
-// clock, unless another partition's clock has reached its timestamp.
-const maxUnverifiedLead = time.Second
-
 // clockSurvey is what a leader has learned of the other partitions' clocks.
 type clockSurvey struct {
 	maxClock int64
@@ -32,7 +28,7 @@ func (s *Service) LimitTimestamp(timestamp int64) int64 {
 func (s *Service) verifyTimestamp(timestamp int64) (isVerified bool) {
 	const partitionsPerInterval = 128
 	survey := &s.clockSurvey
-	if timestamp <= max(s.leader.Partition.State.Clock, s.leader.GetClampedTime()+int64(maxUnverifiedLead), survey.maxClock) {
+	if timestamp <= max(s.leader.GetMaxClientTimestamp(), survey.maxClock) {
 		return true
 	}
 	if s.leader.Loop.Now() < survey.nextTime {

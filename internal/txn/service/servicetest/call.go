@@ -12,6 +12,8 @@ type Call struct {
 	Response    *api.Response
 	IsAnswered  bool
 	ArrivalTime time.Duration
+	// IsFromPartition is the inverse of IsFromClient.
+	IsFromPartition bool
 	// ReservedBytes is the size of the last result that the call has reserved.
 	ReservedBytes int
 }
@@ -19,6 +21,7 @@ type Call struct {
 func (c *Call) GetRequest() *api.Request      { return c.Request }
 func (c *Call) GetArrivalTime() time.Duration { return c.ArrivalTime }
 func (c *Call) GetClient() string             { return "" }
+func (c *Call) IsFromClient() bool            { return !c.IsFromPartition }
 
 func (c *Call) ReserveResult(byteCount int, _ func()) bool {
 	c.ReservedBytes = byteCount
