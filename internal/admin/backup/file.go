@@ -21,18 +21,19 @@ import (
 // bufferBytes makes system calls rare.
 const bufferBytes = 256 << 10
 
-// writeRows durably creates the file at path, and fills in its description.
+// writeRows durably creates the file at path, and fills in its description. It never writes the start key, which
+// the goroutine of the previous file reads.
 func writeRows(path string, rows iter.Seq2[client.Row, error], description *File, progress *Progress) (err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	startKey := description.StartKey
-	if *description, err = encodeRows(io.MultiWriter(file, progress), newRowReader(rows)); err != nil {
+	content, err := encodeRows(io.MultiWriter(file, progress), newRowReader(rows))
+	if err != nil {
 		return err
 	}
-	description.StartKey = startKey
+	description.RowCount, description.Bytes, description.Checksum = content.RowCount, content.Bytes, content.Checksum
 	return file.Sync()
 }
 
