@@ -33,6 +33,10 @@ func (c *BaseCopier) ExecuteTask(ctx context.Context, task *api.ArchiveBaseTask,
 	}
 	bounds := archive.GetShardBounds(task.Generation, task.Shard)
 	base := &api.BaseCopy{GenerationId: task.Generation.Id, Pieces: task.Copy.GetPieces(), NextKey: task.Copy.GetNextKey()}
+	if task.Copy.GetIsComplete() {
+		// Its manifest is written, and an empty NextKey is the end of the key space.
+		return nil
+	}
 	if len(base.Pieces) == 0 {
 		base.NextKey = bounds.Start
 	}
