@@ -12,6 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 )
 
@@ -80,6 +81,9 @@ func (c *Coordinator) executeRound(ctx context.Context) error {
 	}
 	c.status.Store(status)
 	record := status.Record
+	if destination := objectstore.OmitCredentials(record.Location.GetDestination()); destination != record.Location.GetDestination() {
+		return updateRecord(ctx, cluster, record, func(record *api.ArchiveRecord) { record.Location.Destination = destination })
+	}
 	if s := c.supervisor; s != nil && (!record.IsRunning || s.record.Generation.Id != record.Generation.GetId()) {
 		c.stopSupervisor(nil)
 	} else if s != nil && s.cluster != cluster {

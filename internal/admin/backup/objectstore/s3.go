@@ -36,7 +36,7 @@ func resolveS3URL(destination string) (string, error) {
 	}
 	query, err := url.ParseQuery(parsed.RawQuery)
 	if err != nil {
-		return "", fmt.Errorf("destination: %w", err)
+		return "", errors.New("destination has a malformed query, expected ?endpoint=URL&region=NAME")
 	}
 	for name := range query {
 		if name != "endpoint" && name != "region" {
@@ -44,12 +44,44 @@ func resolveS3URL(destination string) (string, error) {
 		}
 	}
 	query.Set("endpoint", cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
+	if endpoint, err := parseEndpoint(query.Get("endpoint")); err != nil || endpoint.User != nil || endpoint.RawQuery != "" || endpoint.Fragment != "" {
+		return "", errMalformedEndpoint
+	}
 	if region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")); region != "" {
 		query.Set("region", region)
 	}
 	parsed.Path = strings.TrimSuffix(path.Clean("/"+parsed.Path), "/")
+	return formatS3URL(parsed, query), nil
+}
+
+func formatS3URL(parsed *url.URL, query url.Values) string {
 	parsed.RawQuery = strings.NewReplacer("%3A", ":", "%2F", "/").Replace(query.Encode())
-	return parsed.String(), nil
+	return parsed.String()
+}
+
+// errMalformedEndpoint does not repeat the endpoint, which may hold credentials.
+var errMalformedEndpoint = errors.New("endpoint is malformed, expected https://HOST[:PORT] or http://HOST[:PORT], without credentials")
+
+func parseEndpoint(text string) (*url.URL, error) {
+	endpoint, err := url.Parse(text)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errMalformedEndpoint
+	}
+	return endpoint, nil
+}
+
+// OmitCredentials returns an equivalent of a destination that a command of format version 4 has resolved.
+// That accepted credentials in the endpoint, which were never used.
+func OmitCredentials(destination string) string {
+	parsed, err := url.Parse(destination)
+	if err != nil || parsed.Scheme != s3Scheme {
+		return destination
+	}
+	query := parsed.Query()
+	if endpoint, err := parseEndpoint(query.Get("endpoint")); err == nil {
+		query.Set("endpoint", (&url.URL{Scheme: endpoint.Scheme, Host: endpoint.Host, Path: endpoint.Path}).String())
+	}
+	return formatS3URL(parsed, query)
 }
 
 type s3Store struct {
@@ -62,9 +94,9 @@ func openS3(destination, scratchDirectory string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	endpoint, err := url.Parse(parsed.Query().Get("endpoint"))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fmt.Errorf("endpoint is %.100q, expected https://HOST[:PORT] or http://HOST[:PORT]", parsed.Query().Get("endpoint"))
+	endpoint, err := parseEndpoint(parsed.Query().Get("endpoint"))
+	if err != nil {
+		return nil, err
 	}
 	keyID, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	if keyID == "" || secret == "" {
