@@ -22,6 +22,8 @@ type restoreStatus struct {
 	IsFenced     bool      `json:"fenced"`
 	Checksum     string    `json:"checksum,omitempty"`
 	CreationTime time.Time `json:"creation_time,omitzero"`
+
+	hasLiftedUnknown bool
 }
 
 func newRestoreStatusCommand() *cobra.Command {
@@ -57,7 +59,7 @@ func newRestoreStatus(state *backup.State) restoreStatus {
 	}
 	record := state.Record
 	if record.BackupChecksum == "" {
-		return restoreStatus{OK: true, State: "none"}
+		return restoreStatus{OK: true, State: "none", hasLiftedUnknown: state.HasLiftedUnknown}
 	}
 	status := restoreStatus{
 		OK: true, State: "abandoned", IsFenced: record.Phase != api.RestorePhase_RESTORE_PHASE_NONE,
@@ -75,6 +77,10 @@ func (s restoreStatus) writeText(output io.Writer) {
 	if s.Checksum == "" && s.IsFenced {
 		fmt.Fprintln(output, "A restore has fenced partitions of this cluster, but its state was lost in a recovery.\n"+
 			`Run the restore again, or run "handoffdb backup abandon" to admit applications to the rows as they are.`)
+		return
+	}
+	if s.hasLiftedUnknown {
+		fmt.Fprintln(output, "Lifted the fences of a restore whose state was lost in a recovery. No row was deleted.")
 		return
 	}
 	if s.Checksum == "" {

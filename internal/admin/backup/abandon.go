@@ -37,7 +37,7 @@ func Abandon(ctx context.Context, cluster *admin.Admin) (*State, error) {
 	if err == nil {
 		err = r.liftFences(ctx)
 	}
-	return &State{Record: r.record}, err
+	return &State{Record: r.record, HasLiftedUnknown: previous.IsUnknown}, err
 }
 
 // deleteRows leaves the deleting phase before any fence is lifted. A later run would

@@ -17,6 +17,8 @@ type State struct {
 	// IsUnknown is set if fences exist that Record does not explain. The cluster's rows may
 	// then be those of any backup, or of applications.
 	IsUnknown bool
+	// HasLiftedUnknown is set by an Abandon that has found such fences, and has kept all rows.
+	HasLiftedUnknown bool
 
 	stored *api.RestoreRecord
 	// lastGeneration is at or above that of every run so far.
