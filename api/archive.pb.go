@@ -1287,10 +1287,12 @@ func (x *RestoreStep) GetParallelism() uint32 {
 
 // Selects the rows of [start, end), which a live cluster gets with prefix before their keys.
 type RangeCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Prefix        []byte                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Start  []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End    []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Prefix []byte                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The RangeCopyRun that fences its writes. 0, from a command of format version 4, has no fence.
+	RunId         uint64 `protobuf:"fixed64,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1348,119 @@ func (x *RangeCopy) GetPrefix() []byte {
 	return nil
 }
 
+func (x *RangeCopy) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+// The range copies that may still write, stored in the metadata partition. Their ranges are disjoint.
+type RangeCopyRuns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*RangeCopyRun        `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeCopyRuns) Reset() {
+	*x = RangeCopyRuns{}
+	mi := &file_archive_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeCopyRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeCopyRuns) ProtoMessage() {}
+
+func (x *RangeCopyRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeCopyRuns.ProtoReflect.Descriptor instead.
+func (*RangeCopyRuns) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RangeCopyRuns) GetRuns() []*RangeCopyRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type RangeCopyRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The keys that it writes.
+	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeCopyRun) Reset() {
+	*x = RangeCopyRun{}
+	mi := &file_archive_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeCopyRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeCopyRun) ProtoMessage() {}
+
+func (x *RangeCopyRun) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeCopyRun.ProtoReflect.Descriptor instead.
+func (*RangeCopyRun) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RangeCopyRun) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RangeCopyRun) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RangeCopyRun) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type BackupTaskState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Phase   BackupTaskPhase        `protobuf:"varint,1,opt,name=phase,proto3,enum=handoffdb.BackupTaskPhase" json:"phase,omitempty"`
@@ -1361,7 +1476,7 @@ type BackupTaskState struct {
 
 func (x *BackupTaskState) Reset() {
 	*x = BackupTaskState{}
-	mi := &file_archive_proto_msgTypes[16]
+	mi := &file_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1488,7 @@ func (x *BackupTaskState) String() string {
 func (*BackupTaskState) ProtoMessage() {}
 
 func (x *BackupTaskState) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[16]
+	mi := &file_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1501,7 @@ func (x *BackupTaskState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskState.ProtoReflect.Descriptor instead.
 func (*BackupTaskState) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{16}
+	return file_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupTaskState) GetPhase() BackupTaskPhase {
@@ -1446,7 +1561,7 @@ type RestoreTotals struct {
 
 func (x *RestoreTotals) Reset() {
 	*x = RestoreTotals{}
-	mi := &file_archive_proto_msgTypes[17]
+	mi := &file_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1573,7 @@ func (x *RestoreTotals) String() string {
 func (*RestoreTotals) ProtoMessage() {}
 
 func (x *RestoreTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[17]
+	mi := &file_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1586,7 @@ func (x *RestoreTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTotals.ProtoReflect.Descriptor instead.
 func (*RestoreTotals) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{17}
+	return file_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreTotals) GetProcessedBytes() int64 {
@@ -1607,11 +1722,18 @@ const file_archive_proto_rawDesc = "" +
 	"generation\x123\n" +
 	"\n" +
 	"range_copy\x18\x03 \x01(\v2\x14.handoffdb.RangeCopyR\trangeCopy\x12 \n" +
-	"\vparallelism\x18\x04 \x01(\rR\vparallelism\"K\n" +
+	"\vparallelism\x18\x04 \x01(\rR\vparallelism\"b\n" +
 	"\tRangeCopy\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\x87\x02\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x15\n" +
+	"\x06run_id\x18\x04 \x01(\x06R\x05runId\"<\n" +
+	"\rRangeCopyRuns\x12+\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.handoffdb.RangeCopyRunR\x04runs\"F\n" +
+	"\fRangeCopyRun\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\x87\x02\n" +
 	"\x0fBackupTaskState\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.handoffdb.BackupTaskPhaseR\x05phase\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12*\n" +
@@ -1649,7 +1771,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_archive_proto_goTypes = []any{
 	(RestoreAction)(0),         // 0: handoffdb.RestoreAction
 	(BackupTaskPhase)(0),       // 1: handoffdb.BackupTaskPhase
@@ -1669,12 +1791,14 @@ var file_archive_proto_goTypes = []any{
 	(*LogSpan)(nil),            // 15: handoffdb.LogSpan
 	(*RestoreStep)(nil),        // 16: handoffdb.RestoreStep
 	(*RangeCopy)(nil),          // 17: handoffdb.RangeCopy
-	(*BackupTaskState)(nil),    // 18: handoffdb.BackupTaskState
-	(*RestoreTotals)(nil),      // 19: handoffdb.RestoreTotals
-	(*Feed)(nil),               // 20: handoffdb.Feed
+	(*RangeCopyRuns)(nil),      // 18: handoffdb.RangeCopyRuns
+	(*RangeCopyRun)(nil),       // 19: handoffdb.RangeCopyRun
+	(*BackupTaskState)(nil),    // 20: handoffdb.BackupTaskState
+	(*RestoreTotals)(nil),      // 21: handoffdb.RestoreTotals
+	(*Feed)(nil),               // 22: handoffdb.Feed
 }
 var file_archive_proto_depIdxs = []int32{
-	20, // 0: handoffdb.ArchiveGeneration.feed:type_name -> handoffdb.Feed
+	22, // 0: handoffdb.ArchiveGeneration.feed:type_name -> handoffdb.Feed
 	4,  // 1: handoffdb.BaseCopy.pieces:type_name -> handoffdb.BasePiece
 	2,  // 2: handoffdb.ArchiveRecord.location:type_name -> handoffdb.ArchiveLocation
 	3,  // 3: handoffdb.ArchiveRecord.generation:type_name -> handoffdb.ArchiveGeneration
@@ -1694,15 +1818,16 @@ var file_archive_proto_depIdxs = []int32{
 	16, // 17: handoffdb.ArchiveRestoreTask.step:type_name -> handoffdb.RestoreStep
 	0,  // 18: handoffdb.RestoreStep.action:type_name -> handoffdb.RestoreAction
 	17, // 19: handoffdb.RestoreStep.range_copy:type_name -> handoffdb.RangeCopy
-	1,  // 20: handoffdb.BackupTaskState.phase:type_name -> handoffdb.BackupTaskPhase
-	9,  // 21: handoffdb.BackupTaskState.log:type_name -> handoffdb.ShardProgress
-	5,  // 22: handoffdb.BackupTaskState.base:type_name -> handoffdb.BaseCopy
-	19, // 23: handoffdb.BackupTaskState.restore:type_name -> handoffdb.RestoreTotals
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 20: handoffdb.RangeCopyRuns.runs:type_name -> handoffdb.RangeCopyRun
+	1,  // 21: handoffdb.BackupTaskState.phase:type_name -> handoffdb.BackupTaskPhase
+	9,  // 22: handoffdb.BackupTaskState.log:type_name -> handoffdb.ShardProgress
+	5,  // 23: handoffdb.BackupTaskState.base:type_name -> handoffdb.BaseCopy
+	21, // 24: handoffdb.BackupTaskState.restore:type_name -> handoffdb.RestoreTotals
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1725,7 +1850,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/feedclient"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 const (
@@ -106,7 +107,7 @@ type taskRunner func(ctx context.Context, shard int, task *api.ArchiveRestoreTas
 
 func (s *archiveSource) executeStep(ctx context.Context, phaseName string, step *api.RestoreStep) (Summary, error) {
 	summary := Summary{Manifest: s.manifest, FirstTimestamp: s.plan.FirstTimestamp, LastTimestamp: s.plan.LastTimestamp}
-	runTask, taskCount, err := s.selectRunner(ctx)
+	runTask, taskCount, err := s.selectRunner(ctx, step)
 	if err != nil {
 		return summary, err
 	}
@@ -131,8 +132,16 @@ func (s *archiveSource) executeStep(ctx context.Context, phaseName string, step 
 }
 
 // selectRunner also returns how many tasks may run at once.
-func (s *archiveSource) selectRunner(ctx context.Context) (runTask taskRunner, taskCount int, err error) {
-	if s.Cluster == nil || s.ReadsLocally {
+func (s *archiveSource) selectRunner(ctx context.Context, step *api.RestoreStep) (runTask taskRunner, taskCount int, err error) {
+	isLocal := s.Cluster == nil || s.ReadsLocally
+	if !isLocal && step.RangeCopy != nil {
+		membership, err := s.Cluster.WithMetadataTimeout(0).GetMembership(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		isLocal = !format.IsActive(format.RangeCopyFences, membership.FormatVersion)
+	}
+	if isLocal {
 		return func(ctx context.Context, _ int, task *api.ArchiveRestoreTask, handleTotals func(*api.RestoreTotals)) error {
 			return ExecuteRestoreTask(ctx, s.Connections, s.archive, "", task, handleTotals)
 		}, min(s.Parallelism, maxLocalTasks), nil

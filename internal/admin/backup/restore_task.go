@@ -63,7 +63,8 @@ func ExecuteRestoreTask(ctx context.Context, connections Connections, source *ar
 	err := r.restoreShard(ctx, scratchDirectory)
 	_, isConflict := errors.AsType[*bulk.ConflictError](err)
 	_, isForeign := errors.AsType[*foreignRowError](err)
-	if isConflict || errors.Is(err, ErrDamaged) || isForeign || errors.Is(err, errLongKey) || router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_REFUSED {
+	if isConflict || errors.Is(err, ErrDamaged) || isForeign || errors.Is(err, errLongKey) || errors.Is(err, errRunEnded) ||
+		router.GetErrorCode(err) == api.ErrorCode_ERROR_CODE_REFUSED {
 		return tasks.NewRefusal(err)
 	}
 	return err

@@ -8,11 +8,8 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
-	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
-	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
-	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // source is a full backup, or an archive at one timestamp.
@@ -94,40 +91,4 @@ func (m *Manifest) listSplitKeys() (keys []string) {
 		keys = append(keys, string(file.StartKey))
 	}
 	return keys
-}
-
-// CopyRange restores the selected rows into a live cluster, with transactions. Their new range may hold only
-// rows of an earlier call, so it overwrites nothing.
-func CopyRange(ctx context.Context, connections Connections, selection *api.RangeCopy, options Options) (Summary, error) {
-	if err := api.ValidateRange(selection.Start, selection.End); err != nil {
-		return Summary{}, err
-	}
-	opened, err := openSource(ctx, connections, options)
-	if err != nil {
-		return Summary{}, err
-	}
-	if err := cancelEarlierCopies(ctx, connections.Cluster.GetRouter()); err != nil {
-		return Summary{}, err
-	}
-	// The check also reads, and so verifies, the backup.
-	step := &api.RestoreStep{Action: api.RestoreAction_RESTORE_ACTION_CHECK, RangeCopy: selection, Parallelism: uint32(options.Parallelism)}
-	if _, err := opened.executeStep(ctx, "checking", step); err != nil {
-		return Summary{}, fmt.Errorf("nothing was restored: %w", err)
-	}
-	step.Action = api.RestoreAction_RESTORE_ACTION_WRITE
-	summary, err := opened.executeStep(ctx, "restoring", step)
-	if err != nil && summary.LastTimestamp != 0 {
-		return Summary{}, fmt.Errorf("restore is incomplete; run it again with --as-of %s: %w", archive.FormatTimestamp(summary.CreationTime.UnixNano()), err)
-	} else if err != nil {
-		return Summary{}, fmt.Errorf("restore is incomplete; run it again: %w", err)
-	}
-	return summary, nil
-}
-
-func cancelEarlierCopies(ctx context.Context, routes *router.Router) error {
-	nodeIDs, err := tasks.ListNodeIDs(ctx, routes)
-	if err != nil {
-		return err
-	}
-	return tasks.NewDispatcher(routes, admin.NodeTimeout).CancelRangeCopies(ctx, nodeIDs)
 }

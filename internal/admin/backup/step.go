@@ -153,7 +153,10 @@ func checkSubset(ctx context.Context, existing iter.Seq2[client.Row, error], row
 
 // copyRange writes with transactions, and skips the rows that an earlier run has written.
 func (e *stepExecutor) copyRange(ctx context.Context, rows rowRange) error {
-	loader := &bulk.Loader{Database: e.Database, Router: e.Cluster.GetRouter(), Parallelism: min(copyParallelism, int(e.step.Parallelism))}
+	loader := &bulk.Loader{
+		Database: e.Database, Router: e.Cluster.GetRouter(), Parallelism: min(copyParallelism, int(e.step.Parallelism)),
+		Fence: newRangeFence(e.Cluster, e.step.RangeCopy.RunId),
+	}
 	return loader.LoadRows(ctx, func(addRow func(rowfile.Row) error) error {
 		return rows.readRows(ctx, func(row client.Row) error {
 			return cmp.Or(e.countRow(row), addRow(rowfile.Row{Key: row.Key, Value: row.Value}))

@@ -42,6 +42,8 @@ type Loader struct {
 	Parallelism int
 	// Overwrites lets the last row of a key replace its value. Without it, that is a *ConflictError.
 	Overwrites bool
+	// Fence, if not nil, is the first step of each transaction. The locks that it takes are held until the commit.
+	Fence func(context.Context, *client.Txn) error
 
 	// RowCount rows are committed, including all up to LastLine.
 	RowCount, LastLine atomic.Int64
@@ -169,9 +171,9 @@ func (l *Loader) writeBatch(ctx context.Context, rows []rowfile.Row) error {
 		operations[index] = newOperation(row.Key, row.Value)
 	}
 	for failureCount := 1; ; failureCount++ {
-		err := l.Database.Apply(ctx, operations...)
+		err := l.runTransaction(ctx, func(txn *client.Txn) error { return txn.Apply(ctx, operations...) })
 		if _, hasExistingKey := errors.AsType[*client.ConditionError](err); hasExistingKey {
-			err = l.Database.Run(ctx, func(txn *client.Txn) error { return insertAbsentRows(ctx, txn, rows) })
+			err = l.runTransaction(ctx, func(txn *client.Txn) error { return insertAbsentRows(ctx, txn, rows) })
 		}
 		if err == nil {
 			l.RowCount.Add(int64(len(rows)))
@@ -183,6 +185,19 @@ func (l *Loader) writeBatch(ctx context.Context, rows []rowfile.Row) error {
 			return err
 		}
 	}
+}
+
+func (l *Loader) runTransaction(ctx context.Context, body func(*client.Txn) error) error {
+	if l.Fence == nil {
+		return l.Database.Run(ctx, body)
+	}
+	// A rebuild after a failover would take the fence's locks again, without its check.
+	return l.Database.Run(ctx, func(txn *client.Txn) error {
+		if err := l.Fence(ctx, txn); err != nil {
+			return err
+		}
+		return body(txn)
+	}, client.WithoutRebuild())
 }
 
 func insertAbsentRows(ctx context.Context, txn *client.Txn, rows []rowfile.Row) error {

@@ -32,6 +32,9 @@ const SessionLeases Feature = 4
 // RaftFrames sends the usual Raft messages of all partitions to a node in one peer message.
 const RaftFrames Feature = 4
 
+// RangeCopyFences lets the nodes execute a range copy, since all of them obey its api.RangeCopy.RunId.
+const RangeCopyFences Feature = 5
+
 // ReplicaChecks adds the log entry at which replicas compute their digests.
 const ReplicaChecks Feature = 4
 

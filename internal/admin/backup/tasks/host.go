@@ -2,7 +2,8 @@
 //
 // A Dispatcher starts a task on some node's Host, polls it, and starts it again elsewhere if that node fails.
 // A Host ends a task that nobody polls. Nothing excludes a second run of a task on a node that only seemed dead,
-// so every task must be safe to repeat and to run twice at once. That needs no lease, and no clock.
+// so every task must be safe to repeat and to run twice at once, or be fenced in replicated state, as the writes of
+// a restore are. That needs no lease, and no clock.
 package tasks
 
 import (

@@ -28,8 +28,8 @@ func (h *Host) handleRangeCopies(isCanceled bool) *api.BackupTaskState {
 	return state
 }
 
-// CancelRangeCopies returns once the range copies on the reachable nodes have ended. No fence stops those of a
-// killed command, which would add rows of another timestamp. A command that is alive starts its tasks again.
+// CancelRangeCopies returns once the range copies on the reachable nodes have ended, which releases their locks.
+// It is no fence: an unreachable node continues, and a command that is alive starts its tasks again.
 func (d *Dispatcher) CancelRangeCopies(ctx context.Context, nodeIDs []uint64) error {
 	var group errgroup.Group
 	group.SetLimit(cancelParallelism)

@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+)
+
+// CopyRange restores the selected rows into a live cluster, with transactions. Their new range may hold only
+// rows of an earlier call, so it overwrites nothing. Once it has succeeded, neither this call nor an earlier one
+// into an overlapping range writes any more.
+func CopyRange(ctx context.Context, connections Connections, selection *api.RangeCopy, options Options) (Summary, error) {
+	if err := api.ValidateRange(selection.Start, selection.End); err != nil {
+		return Summary{}, err
+	}
+	opened, err := openSource(ctx, connections, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	target := mapRange(rowRange{}, selection)
+	run := &api.RangeCopyRun{Id: connections.Cluster.GetPlatform().GetRandom() | 1, Start: target.start, End: target.end}
+	if err := connections.startRun(ctx, run); err != nil {
+		return Summary{}, err
+	}
+	selection = proto.CloneOf(selection)
+	selection.RunId = run.Id
+	summary, err := executeRun(ctx, connections, opened, &api.RestoreStep{RangeCopy: selection, Parallelism: uint32(options.Parallelism)})
+	if err != nil {
+		// After a failure, the next run ends this one.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteTimeout)
+		defer cancel()
+		_ = connections.endRun(ctx, run.Id)
+	}
+	return summary, err
+}
+
+func executeRun(ctx context.Context, connections Connections, opened source, step *api.RestoreStep) (Summary, error) {
+	err := stopEarlierCopies(ctx, connections)
+	if err == nil {
+		// The check also reads, and so verifies, the backup.
+		step.Action = api.RestoreAction_RESTORE_ACTION_CHECK
+		_, err = opened.executeStep(ctx, "checking", step)
+	}
+	if err != nil {
+		return Summary{}, fmt.Errorf("nothing was restored: %w", err)
+	}
+	step.Action = api.RestoreAction_RESTORE_ACTION_WRITE
+	summary, err := opened.executeStep(ctx, "restoring", step)
+	if err == nil {
+		err = errors.Join(connections.endRun(ctx, step.RangeCopy.RunId), connections.waitForBatches(ctx))
+	}
+	if err != nil && summary.LastTimestamp != 0 {
+		return Summary{}, fmt.Errorf("restore is incomplete; run it again with --as-of %s: %w", archive.FormatTimestamp(summary.CreationTime.UnixNano()), err)
+	} else if err != nil {
+		return Summary{}, fmt.Errorf("restore is incomplete; run it again: %w", err)
+	}
+	return summary, nil
+}
+
+// stopEarlierCopies cancels their tasks first, since a batch that waits for a row's lock holds that of the fence.
+func stopEarlierCopies(ctx context.Context, connections Connections) error {
+	routes := connections.Cluster.GetRouter()
+	nodeIDs, err := tasks.ListNodeIDs(ctx, routes)
+	if err == nil {
+		err = tasks.NewDispatcher(routes, admin.NodeTimeout).CancelRangeCopies(ctx, nodeIDs)
+	}
+	if err != nil {
+		return err
+	}
+	return connections.waitForBatches(ctx)
+}
