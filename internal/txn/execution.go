@@ -36,6 +36,9 @@ func (m *Manager) runWoken() {
 	var deferred []*transaction
 	for !m.leader.IsFrozen() {
 		switch owner := m.locks.PopWoken(); {
+		case owner != nil && owner.Value.IsLinked() && owner.PrecedesWaiter() && m.clients.mayAbortForWaiter(owner.Value):
+			// With the lock, it would only block the next waiter.
+			m.abort(owner.Value, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		case owner != nil && owner.Value.awaitsUnboundedAdd():
 			deferred = append(deferred, owner.Value)
 		case owner != nil:
@@ -99,7 +102,7 @@ func (m *Manager) executeCall(c *transaction) {
 	if !c.wait.hasWoundTimer {
 		m.wounder.scheduleWound(c, woundDelay)
 	}
-	m.wounder.woundEagerly(c)
+	m.wounder.woundEagerly(c, m.wounder.abortExpiredBlockers(c))
 	m.expediteBlockers(c)
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -92,11 +93,9 @@ func (w *wounder) pauseWounds(c *transaction, pause time.Duration) {
 // prepared holder is resolved, which frees its locks at once if only its Finish was lost.
 // A read outside a transaction wounds nothing.
 func (w *wounder) woundBlockers(c *transaction) {
-	hasWounded, blockers := false, w.listWoundCandidates(c)
+	hasWounded, blockers := false, w.abortExpiredBlockers(c)
 	for _, blocker := range blockers {
 		switch {
-		case w.clients.mayAbortForWaiter(blocker):
-			w.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		case c.IsLinked() && c.IsOlderThan(&blocker.Owner):
 			hasWounded = w.woundHolder(blocker) || hasWounded
 		case blocker.state == statePrepared:
@@ -109,13 +108,24 @@ func (w *wounder) woundBlockers(c *transaction) {
 	w.queryCoordinators(c, blockers)
 }
 
-// woundEagerly wounds the younger holders that c waits for, if deadlocks are frequent.
+// abortExpiredBlockers aborts the wound candidates of c that have expired or lost their lease, and returns the others.
+func (w *wounder) abortExpiredBlockers(c *transaction) (blockers []*transaction) {
+	return slices.DeleteFunc(w.listWoundCandidates(c), func(blocker *transaction) bool {
+		isExpired := w.clients.mayAbortForWaiter(blocker)
+		if isExpired {
+			w.abort(blocker, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+		}
+		return isExpired
+	})
+}
+
+// woundEagerly wounds those of blockers that are younger than c, if deadlocks are frequent.
 // A read outside a transaction, which is not linked, cannot be part of one.
-func (w *wounder) woundEagerly(c *transaction) {
-	if !w.history.isEager(w.leader.Loop.Now()) || !c.IsWaiting() || !c.IsLinked() {
+func (w *wounder) woundEagerly(c *transaction, blockers []*transaction) {
+	if !w.history.isEager(w.leader.Loop.Now()) || !c.IsLinked() {
 		return
 	}
-	for _, blocker := range w.listWoundCandidates(c) {
+	for _, blocker := range blockers {
 		if c.IsOlderThan(&blocker.Owner) {
 			w.woundHolder(blocker)
 		}
@@ -127,7 +137,7 @@ func (w *wounder) woundEagerly(c *transaction) {
 func (w *wounder) woundAfterPrepare(c *transaction) {
 	if w.history.isEager(w.leader.Loop.Now()) {
 		for _, dependent := range c.ListDependents() {
-			w.woundEagerly(dependent)
+			w.woundEagerly(dependent, w.listWoundCandidates(dependent))
 		}
 	}
 }
@@ -136,7 +146,7 @@ func (w *wounder) woundAfterPrepare(c *transaction) {
 // queue. Wounds by the heads break every deadlock, and their work does not grow with
 // the product of waiters and holders.
 func (w *wounder) listWoundCandidates(c *transaction) (blockers []*transaction) {
-	if w.locks.IsBehindWaiter(&c.Owner) {
+	if !c.IsWaiting() || w.locks.IsBehindWaiter(&c.Owner) {
 		return nil
 	}
 	for holder := range w.locks.ListBlockers(&c.Owner) {

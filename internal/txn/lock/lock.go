@@ -122,6 +122,9 @@ func (o *Owner[T]) IsWaiting() bool { return o.waiter != nil }
 // HasDependents reports whether requests are queued directly behind the owner.
 func (o *Owner[T]) HasDependents() bool { return o.dependents.Len() > 0 }
 
+// PrecedesWaiter reports whether a request is queued directly behind that of queued owner o.
+func (o *Owner[T]) PrecedesWaiter() bool { return o.waiter.dependents.Len() > 0 }
+
 // ListDependents returns the Value of each owner that is queued directly behind this one.
 func (o *Owner[T]) ListDependents() (values []T) {
 	for _, request := range o.dependents.Members() {
