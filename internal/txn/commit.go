@@ -264,9 +264,10 @@ func (m *Manager) removeFinishedTransaction(c *transaction, outcome *api.Outcome
 
 func (m *Manager) handleFinish(call Call, finish *api.Finish) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
-	if !outcome.IsCommitted() {
+	c := m.transactionsByID[id]
+	if m.clients.recordFinish(c, call); !outcome.IsCommitted() {
 		m.releaseTransaction(id, outcome)
-	} else if c := m.transactionsByID[id]; c != nil && c.state == statePrepared {
+	} else if c != nil && c.state == statePrepared {
 		if err := m.checkCommittedOutcome(c, outcome); err != nil {
 			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err))
 			m.resolver.RefreshPrepared(&c.record, false)

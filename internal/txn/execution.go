@@ -16,7 +16,9 @@ func (m *Manager) takeCall(c *transaction) Call {
 	c.call, c.read.scan, c.wait.queue = nil, nil, nil
 	m.discardCommitProgress(c)
 	m.locks.CancelWait(&c.Owner)
-	m.phases.recordCallEnd(c)
+	if m.phases.recordCallEnd(c); call != nil && c.timing.responseTime == 0 {
+		c.timing.responseTime = c.timeline.phaseStartTime
+	}
 	if c.wait.hasStarted {
 		m.Metrics.Add(metrics.LockWaitMicroseconds, (m.Loop.Now() - c.wait.startTime).Microseconds())
 		c.wait.hasStarted = false
@@ -123,7 +125,9 @@ func (m *Manager) updateQueues(c *transaction, previous *keyQueue) {
 			if c.wait.queue = m.queues.joinQueue(awaited.Key); m.locks.GetMode(&c.Owner, awaited.Key) == lock.Shared {
 				c.wait.queue.promotion.recordUpgrade(c)
 			}
-			m.queues.limitWait(c)
+			if m.wounder.preemptSlowClients(c); c.IsWaiting() {
+				m.queues.limitWait(c)
+			}
 		}
 		if c.IsWaiting() {
 			m.watchLockDeadline(c)

@@ -68,8 +68,11 @@ type keyQueue struct {
 	lastRerunTime time.Duration
 	// overflowTimeout is the longest rerun timeout that no time has fitted since the key was last idle.
 	overflowTimeout time.Duration
-	promotion       readPromotion
-	contention      keyContention
+	// preemptionTime and exemptionTime are the earliest times of the next preemptSlowClients and of its next exemption.
+	preemptionTime, exemptionTime time.Duration
+
+	promotion  readPromotion
+	contention keyContention
 }
 
 // endTurn updates turnTime to the mean of the samples. Each counts as at most twice their

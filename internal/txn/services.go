@@ -38,7 +38,7 @@ func (m *Manager) startServices(replica Replica) {
 
 	m.disk = diskGate{leader: leader, load: replica}
 	m.exporter = exporter{leader: leader, transactions: &m.transactions, transactionsByID: m.transactionsByID, clients: &m.clients}
-	m.wounder = wounder{leader: leader, locks: m.locks, peers: replica, clients: &m.clients, resolver: m.resolver, cuts: m.cuts, abort: m.abort}
+	m.wounder = wounder{leader: leader, locks: m.locks, peers: replica, clients: &m.clients, resolver: m.resolver, cuts: m.cuts, abort: m.abort, refuseWaiter: m.refuseWaiter}
 	m.reader = reader{leader: leader, locks: m.locks, calls: m, waitingReads: waitingReads, records: m.records, resolver: m.resolver, restore: m.restore}
 
 	m.feeds = feed.NewService(leader, feed.Dependencies{

@@ -83,6 +83,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		m.discardCommitProgress(c)
 		c.releaseAddedRows()
 	}
+	m.clients.recordRequest(c, call, header)
 	if m.phases.recordRequest(c, call, header); c.call != nil {
 		c.call.Respond(nil)
 	}

@@ -80,6 +80,7 @@ type transaction struct {
 	// coordinatorQueryTime is the earliest time of the next queryCoordinators for this holder.
 	coordinatorQueryTime time.Duration
 	export               exportProgress
+	timing               clientTiming
 
 	// The remaining fields belong to one phase each, in this order.
 

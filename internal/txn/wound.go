@@ -49,6 +49,8 @@ type wounder struct {
 	cuts     *cut.Service
 	// abort ends an open transaction.
 	abort func(*transaction, api.AbortCause)
+	// refuseWaiter aborts a waiting transaction.
+	refuseWaiter func(*transaction, *api.BusyKey)
 
 	history woundHistory
 }
@@ -65,6 +67,7 @@ func (w *wounder) scheduleWound(c *transaction, delay time.Duration) {
 			return
 		}
 		startCount := w.locks.GetVisitedKeyCount()
+		w.preemptSlowClients(c)
 		w.woundBlockers(c)
 		visitCount := (w.locks.GetVisitedKeyCount() - startCount) * w.locks.GetRangeWaiterCount()
 		w.pauseWounds(c, time.Duration(visitCount)*keyVisitInterval)
@@ -145,10 +148,14 @@ func (w *wounder) woundAfterPrepare(c *transaction) {
 // listWoundCandidates returns the holders that c waits for, if c is the head of its
 // queue. Wounds by the heads break every deadlock, and their work does not grow with
 // the product of waiters and holders.
-func (w *wounder) listWoundCandidates(c *transaction) (blockers []*transaction) {
+func (w *wounder) listWoundCandidates(c *transaction) []*transaction {
 	if !c.IsWaiting() || w.locks.IsBehindWaiter(&c.Owner) {
 		return nil
 	}
+	return w.listBlockers(c)
+}
+
+func (w *wounder) listBlockers(c *transaction) (blockers []*transaction) {
 	for holder := range w.locks.ListBlockers(&c.Owner) {
 		blockers = append(blockers, holder.Value)
 	}

@@ -31,6 +31,8 @@ type renewal struct {
 // Table holds the leases of one node. Its methods take the node's monotonic time as now. The zero
 // value is ready for use, and it is safe for concurrent use.
 type Table struct {
+	RoundTrips RoundTrips
+
 	// The clock is now - pauseDuration, and at most maxTime unless that is 0.
 	pauseDuration, maxTime atomic.Int64
 	// sweepTime belongs to Tick.
@@ -62,6 +64,7 @@ func (t *Table) Tick(now time.Duration, isBacklogged bool) {
 		return
 	}
 	t.sweepTime = tickTime
+	t.RoundTrips.sweepSessions(now)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.renewalsBySession, func(_ uint64, r renewal) bool { return tickTime-r.arrivalTime > api.IdleTimeout })

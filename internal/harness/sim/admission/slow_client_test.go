@@ -1,0 +1,127 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+)
+
+// remoteStream is a paymentStream of a client on its own host. Different payers pay keyCount keys of the other partition.
+type remoteStream struct {
+	paymentStream
+	host     *sim.Host
+	store    *client.Client
+	keyCount int
+}
+
+func newRemoteStream(s *sim.Script, keyCount int) *remoteStream {
+	r := &remoteStream{paymentStream: paymentStream{Script: s, timeout: 30 * time.Second}, host: s.AddHost(), keyCount: keyCount}
+	s.RequireSuccess("connect", s.WaitForTask("the client", r.host.StartTask(func() error {
+		r.store = r.host.ConnectClient(r.host.GetClientConfig())
+		return nil
+	})))
+	return r
+}
+
+func (r *remoteStream) startRemotePayment() {
+	started, ctx := &payment{startTime: r.Now}, r.host.NewTimeoutContext(r.timeout)
+	keys := [][]byte{fmt.Appendf(nil, "x%d-%d", r.host.ID, len(r.payments)), fmt.Appendf(nil, "b%d", r.Random.IntN(r.keyCount))}
+	r.payments = append(r.payments, started)
+	r.tasks = append(r.tasks, r.host.StartTask(func() error {
+		started.err = r.store.Run(ctx, func(txn *client.Txn) error {
+			started.attemptCount++
+			return r.incrementValues(ctx, txn, keys)
+		})
+		started.endTime = r.Now
+		return nil
+	}))
+}
+
+// startArrivals starts payments at Poisson arrivals for duration, in the background.
+func (r *remoteStream) startArrivals(rate float64, duration time.Duration) {
+	r.Control.Go(func() {
+		for endTime := r.Now + duration; r.Now < endTime; r.SleepFor(time.Duration(r.Random.ExpFloat64() / rate * float64(time.Second))) {
+			r.startRemotePayment()
+		}
+	})
+}
+
+// requireCommits waits for all payments. It returns the longest latency of those that
+// started from startTime on, and when the last of the earlier ones ended.
+func (r *remoteStream) requireCommits(startTime time.Duration) (maxLatency, earlierEndTime time.Duration) {
+	r.runBurst(0).requireAllCommitted()
+	for _, ended := range r.payments {
+		if ended.startTime >= startTime {
+			maxLatency = max(maxLatency, ended.endTime-ended.startTime)
+		} else {
+			earlierEndTime = max(earlierEndTime, ended.endTime)
+		}
+	}
+	return maxLatency, earlierEndTime
+}
+
+// setRoundTrip adds roundTrip to the links of the host with hostID.
+func setRoundTrip(s *sim.Script, hostID uint64, roundTrip time.Duration) {
+	s.Network.GetDelay = func(link sim.Link) time.Duration {
+		if link.InvolvesEndpoint(hostID) {
+			return roundTrip / 2
+		}
+		return 0
+	}
+}
+
+func TestSlowClientDelaysNoOtherClientAndCommitsAfterwards(t *testing.T) {
+	t.Parallel()
+	const faultDuration, detectionTime = 10 * time.Second, 3 * time.Second
+	for roundTrip, keyCount := range map[time.Duration]int{2 * time.Second: 40, 200 * time.Millisecond: 3} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+				healthy, slow := newRemoteStream(s, keyCount), newRemoteStream(s, keyCount)
+				healthy.startArrivals(80, time.Second+faultDuration)
+				slow.startArrivals(40, time.Second+faultDuration)
+				s.SleepFor(time.Second)
+				setRoundTrip(s, slow.host.ID, roundTrip)
+				s.SleepFor(faultDuration)
+				setRoundTrip(s, slow.host.ID, 0)
+				recoveryTime := s.Now
+				maxLatency, _ := healthy.requireCommits(recoveryTime - faultDuration + detectionTime)
+				_, endTime := slow.requireCommits(recoveryTime)
+				t.Logf("the healthy client's slowest payment took %v, and the slow client's ended %v after the recovery", maxLatency, endTime-recoveryTime)
+				s.Require(maxLatency < time.Second, "a payment of the healthy client took %v, expected less than 1s", maxLatency)
+				s.Require(endTime-recoveryTime < roundTrip+2*time.Second, "the slow client's payments ended %v after the recovery, expected 2s after its last slow message", endTime-recoveryTime)
+			})
+		})
+	}
+}
+
+func TestDistantClientGetsTurnsOnKeyThatIsAlwaysAwaited(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		near, distant := newRemoteStream(s, 1), newRemoteStream(s, 1)
+		setRoundTrip(s, distant.host.ID, 200*time.Millisecond)
+		near.startArrivals(50, 20*time.Second)
+		distant.startArrivals(0.5, 12*time.Second)
+		s.SleepFor(20 * time.Second)
+		near.requireCommits(0)
+		maxLatency, _ := distant.requireCommits(0)
+		s.Require(maxLatency < 6*time.Second, "a payment of the distant client took %v, expected less than 6s", maxLatency)
+	})
+}
+
+func TestClientThatPausesBetweenStatementsKeepsItsLocks(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		waiters := newRemoteStream(s, 1)
+		for range 10 {
+			holder := s.BeginWithLocks([]byte("b0"))
+			s.SleepFor(time.Millisecond)
+			waiters.startRemotePayment()
+			s.SleepFor(time.Second)
+			s.RequireSuccess("commit the holder", holder.Commit(s.NewContext()))
+			waiters.requireCommits(0)
+		}
+	})
+}

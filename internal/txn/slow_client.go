@@ -1,0 +1,142 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
+)
+
+// A transaction holds its locks for a round trip to its client, and the time in a slow link makes it older
+// than its rivals. So a much faster client's waiter preempts it, whatever their ages. Preemption only adds
+// aborts to those by age, which therefore still break every deadlock, even if the leaders' estimates differ.
+// See journal/bugs/slow-client-wins-every-conflict.md.
+
+const (
+	// slowdownFactor is the ratio of two clients' round trips from which the faster one preempts.
+	slowdownFactor = 4
+	// maxExemptRoundTrip bounds the wait for a transaction that is exempt from preemption,
+	// unless that has been rerun for maxPreemptedAge.
+	maxExemptRoundTrip = 500 * time.Millisecond
+	maxPreemptedAge    = 30 * time.Second
+	// rivalVisitInterval is about ten times the cost of reviewing one holder or waiter of a key.
+	rivalVisitInterval = 5 * time.Microsecond
+)
+
+// clientTiming is what a transaction contributes to the round trip of its session.
+type clientTiming struct {
+	// responseTime is that of the first response to the latest request, or 0.
+	responseTime time.Duration
+	// isOpening is set if the context began with the transaction's first requests.
+	isOpening bool
+	// isExempt is set once the transaction has been given a turn despite faster waiters.
+	isExempt bool
+}
+
+// recordRequest precedes the assignment of call to c.
+func (m *clientMonitor) recordRequest(c *transaction, call Call, header *api.TransactionHeader) {
+	if c.sequence == 0 {
+		c.timing.isOpening = !header.Started
+	}
+	if header.Sequence != c.sequence {
+		m.recordDelayAfterResponse(c, call)
+	}
+}
+
+// recordDelayAfterResponse takes the call that follows a response to c. A pause of the application also
+// delays it, so the delay counts as a round trip only if the transaction's first request was late as well.
+func (m *clientMonitor) recordDelayAfterResponse(c *transaction, call Call) {
+	if delay := call.GetArrivalTime() - c.timing.responseTime; c.timing.responseTime != 0 && delay >= 0 {
+		isRoundTrip := delay >= lease.MinRoundTrip && c.timing.isOpening && slowdownFactor*m.getTransitTime(c) >= delay
+		m.leases.RoundTrips.RecordDelay(c.leaseKey, delay, isRoundTrip, m.leader.Loop.Now())
+	}
+	c.timing.responseTime = 0
+}
+
+// getTransitTime returns the time from the start of c to the creation of its context, without the waits for
+// this node. It includes the offset of the client's clock, and is therefore never the only evidence.
+func (m *clientMonitor) getTransitTime(c *transaction) time.Duration {
+	age := min(max(time.Duration(m.leader.GetClampedTime()-c.ID.StartTime()), 0), api.MaxTimeout)
+	return age - (m.leader.Loop.Now() - c.creationTime) - c.timeline.durations[phaseAdmission] - c.timeline.durations[phaseQueue]
+}
+
+// recordFinish precedes the execution of call, which is an api.Finish for c. c may be nil. A client sends a
+// committed outcome without a pause, but that of a large commit has waited for the other participants' work.
+func (m *clientMonitor) recordFinish(c *transaction, call Call) {
+	if c == nil || call.GetClient() == "" {
+		return
+	}
+	switch delay := call.GetArrivalTime() - c.timeline.phaseStartTime; {
+	case c.state == stateAborted:
+		m.recordDelayAfterResponse(c, call)
+	case c.IsPrepared() && delay >= 0 && call.GetRequest().GetFinish().Outcome.IsCommitted():
+		isRoundTrip := delay >= lease.MinRoundTrip && len(c.record.Participants) == 2 && c.spilledBytes == 0 &&
+			len(m.leader.Partition.Prepared.Get(c.ID).Record.Writes) < minPacedWriteCount
+		m.leases.RoundTrips.RecordDelay(c.leaseKey, delay, isRoundTrip, m.leader.Loop.Now())
+	}
+}
+
+func (m *clientMonitor) getRoundTrip(c *transaction) time.Duration {
+	return m.leases.RoundTrips.GetRoundTrip(c.leaseKey)
+}
+
+// preemptSlowClients aborts the holders and waiters of the lock that c waits for whose clients are much
+// slower than that of its fastest waiter.
+func (w *wounder) preemptSlowClients(c *transaction) {
+	if w.clients.leases.RoundTrips.IsEmpty() || !c.IsWaiting() || !c.IsLinked() {
+		return
+	}
+	queue, now := c.wait.queue, w.leader.Loop.Now()
+	var holders, waiters []*transaction
+	switch {
+	case queue == nil:
+		holders, waiters = w.listWoundCandidates(c), []*transaction{c}
+	case now < queue.preemptionTime:
+		return
+	default:
+		holders, waiters = w.listBlockers(c), slices.DeleteFunc(w.locks.ListWaiters(queue.key), func(waiter *transaction) bool { return !waiter.IsLinked() })
+		queue.preemptionTime = now + time.Duration(len(holders)+len(waiters))*rivalVisitInterval
+	}
+	minRoundTrip := api.MaxTimeout
+	for _, waiter := range waiters {
+		minRoundTrip = min(minRoundTrip, max(w.clients.getRoundTrip(waiter), lease.MinRoundTrip))
+	}
+	for _, holder := range holders {
+		// A commit that is executing, or was prepared a moment ago, needs no further round trip.
+		mayBlock := holder.isOpen() && (!holder.hasCommitCall() || holder.IsWaiting()) || holder.IsPrepared() && now-holder.timeline.phaseStartTime >= woundDelay
+		if mayBlock && w.decidePreemption(holder, minRoundTrip, queue) {
+			w.woundHolder(holder)
+		}
+	}
+	for _, waiter := range waiters {
+		if waiter.IsWaiting() && !waiter.hasCommitCall() && w.decidePreemption(waiter, minRoundTrip, queue) {
+			delay := min(w.clients.getRoundTrip(waiter), maxRerunQueueWait)
+			isRerun := service.GetHeader(waiter.call.GetRequest()).RerunTimeoutMs != 0
+			w.refuseWaiter(waiter, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(delay), RerunScheduled: isRerun})
+		}
+	}
+}
+
+// decidePreemption reports whether c must yield to a waiter with minRoundTrip. So that a distant client
+// does not starve, one transaction per slowdownFactor round trips is exempt on each key. queue is nil for a range.
+func (w *wounder) decidePreemption(c *transaction, minRoundTrip time.Duration, queue *keyQueue) (mustYield bool) {
+	roundTrip, now := w.clients.getRoundTrip(c), w.leader.Loop.Now()
+	switch {
+	case roundTrip <= slowdownFactor*minRoundTrip:
+		return false
+	case roundTrip > maxExemptRoundTrip && c.Priority > w.leader.GetClampedTime()-int64(maxPreemptedAge):
+		return true
+	case c.timing.isExempt || queue == nil:
+		return false
+	case now < queue.exemptionTime:
+		return true
+	}
+	c.timing.isExempt, queue.exemptionTime = true, now+slowdownFactor*roundTrip
+	return false
+}
+
+func (c *transaction) hasCommitCall() bool {
+	return c.call != nil && c.call.GetRequest().GetCommit() != nil
+}
