@@ -68,6 +68,7 @@ type keyQueue struct {
 	lastRerunTime time.Duration
 	// overflowTimeout is the longest rerun timeout that no time has fitted since the key was last idle.
 	overflowTimeout time.Duration
+	earlyReruns     earlyReruns
 	// preemptionTime and exemptionTime are the earliest times of the next preemptSlowClients and of its next exemption.
 	preemptionTime, exemptionTime time.Duration
 
@@ -117,8 +118,9 @@ type keyQueues struct {
 	leader *service.Leadership
 	locks  *lock.Table[*transaction]
 	load   LoadView
-	// contendedKeys is that of the loop.
+	// contendedKeys and baseline are those of the loop.
 	contendedKeys *contendedKeys
+	baseline      *turnBaseline
 	// refuseWaiter aborts a waiting transaction.
 	refuseWaiter func(*transaction, *api.BusyKey)
 
@@ -201,9 +203,14 @@ func (k *keyQueues) limitWait(c *transaction) {
 	if queueWait <= min(maxWait, waitTimeout) {
 		return
 	}
-	if backlog := k.load.GetBacklog(); backlog != BacklogNone && 2*maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout) {
+	hasTimeForReruns := 2*maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout)
+	if backlog := k.load.GetBacklog(); backlog != BacklogNone && hasTimeForReruns {
 		// A backlog lengthens the turns, so times that were assigned now would leave the key idle after it.
 		k.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(maxRerunQueueWait), RerunScheduled: backlog == BacklogFinite})
+		return
+	}
+	if k.baseline.isSlow(queue.turnTime) && hasTimeForReruns {
+		k.refuseDuringSlowTurns(c, header.ScheduledRerun, queueWait, rerunTimeout)
 		return
 	}
 	var isScheduled bool

@@ -34,6 +34,7 @@ type Resources struct {
 	Feeds feed.Registry
 
 	contendedKeys  contendedKeys
+	turnBaseline   turnBaseline
 	slowLog        slowLog
 	unpins         snapshot.UnpinQueue
 	cleaners       cleanup.Registry
@@ -120,7 +121,7 @@ func (m *Manager) initialize(partition *storage.Partition, locks *lock.Table[*tr
 	m.clients = clientMonitor{leader: leader, leases: m.Leases}
 	m.rows = rowView{leader: leader}
 	m.escrow = pendingAdds{locks: locks, rows: &m.rows}
-	m.queues = keyQueues{leader: leader, locks: locks, contendedKeys: &m.contendedKeys, refuseWaiter: m.refuseWaiter}
+	m.queues = keyQueues{leader: leader, locks: locks, contendedKeys: &m.contendedKeys, baseline: &m.turnBaseline, refuseWaiter: m.refuseWaiter}
 	m.phases = phaseRecorder{leader: leader, locks: locks, queues: &m.queues, slowLog: &m.slowLog}
 	m.readOnly = readOnlyCommitLog{leader: leader}
 	m.importer = importer{leader: leader, locks: locks, registry: m, readOnly: &m.readOnly}

@@ -165,7 +165,9 @@ func (r *phaseRecorder) recordEnd(c *transaction, state api.TransactionState) {
 	if r.enterPhase(c, phaseIdle); !t.isStarted {
 		return
 	}
-	t.isStarted = false
+	if t.isStarted = false; state != api.TransactionState_TRANSACTION_STATE_ABORTED {
+		r.queues.baseline.recordHoldTime(t.durations[phaseIdle]+t.durations[phaseExecution]+t.durations[phaseReplication], t.phaseStartTime)
+	}
 	var total time.Duration
 	for _, duration := range t.durations {
 		total += duration

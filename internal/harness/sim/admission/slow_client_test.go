@@ -80,7 +80,8 @@ func TestSlowClientDelaysNoOtherClientAndCommitsAfterwards(t *testing.T) {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
 				healthy, slow := newRemoteStream(s, keyCount), newRemoteStream(s, keyCount)
-				healthy.startArrivals(80, time.Second+faultDuration)
+				// The healthy arrivals end before the recovery, after which the backlog is served in the order of age.
+				healthy.startArrivals(80, faultDuration)
 				slow.startArrivals(40, time.Second+faultDuration)
 				s.SleepFor(time.Second)
 				setRoundTrip(s, slow.host.ID, roundTrip)
@@ -123,5 +124,44 @@ func TestClientThatPausesBetweenStatementsKeepsItsLocks(t *testing.T) {
 			s.RequireSuccess("commit the holder", holder.Commit(s.NewContext()))
 			waiters.requireCommits(0)
 		}
+	})
+}
+
+func TestNoDelayOutlastsLatencySpike(t *testing.T) {
+	t.Parallel()
+	const spikeDuration, maxDrainTime = 4 * time.Second, 2 * time.Second
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		stream := newRemoteStream(s, 1)
+		stream.startArrivals(30, time.Second+spikeDuration+2*maxDrainTime)
+		s.SleepFor(time.Second)
+		setRoundTrip(s, stream.host.ID, 200*time.Millisecond)
+		s.SleepFor(spikeDuration)
+		setRoundTrip(s, stream.host.ID, 0)
+		recoveryTime := s.Now
+		s.SleepFor(2 * maxDrainTime)
+		_, endTime := stream.requireCommits(recoveryTime)
+		maxLatency, _ := stream.requireCommits(recoveryTime + maxDrainTime)
+		s.Require(endTime-recoveryTime < maxDrainTime, "the delayed payments ended %v after the spike, expected less than %v", endTime-recoveryTime, maxDrainTime)
+		s.Require(maxLatency < 100*time.Millisecond, "a later payment took %v, expected less than 100ms", maxLatency)
+	})
+}
+
+func TestLastingSlowTurnsRefuseNewCallsEarly(t *testing.T) {
+	t.Parallel()
+	const timeout = 6 * time.Second
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		stream := newRemoteStream(s, 1)
+		stream.timeout = timeout
+		stream.startArrivals(30, 3*timeout)
+		s.SleepFor(time.Second)
+		setRoundTrip(s, stream.host.ID, 100*time.Millisecond)
+		s.SleepFor(3 * timeout)
+		lastPayments, lateCount := stream.runBurst(0).payments[len(stream.payments)/2:], 0
+		for _, ended := range lastPayments {
+			if ended.err != nil && ended.endTime-ended.startTime > timeout/2 {
+				lateCount++
+			}
+		}
+		s.Require(lateCount < len(lastPayments)/4, "%d of %d payments failed after more than %v, expected less than a quarter", lateCount, len(lastPayments), timeout/2)
 	})
 }
