@@ -89,6 +89,7 @@ func (m *Manager) sweepTransactions() {
 	for _, c := range m.transactions.Members() {
 		switch c.state {
 		case stateOpen, stateAborted:
+			m.clients.recordPendingDelay(c)
 			if c.state == stateAborted && m.clients.isRenewed(c.leaseKey) {
 				m.retainAbortCause(c)
 			}

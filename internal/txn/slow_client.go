@@ -55,6 +55,19 @@ func (m *clientMonitor) recordDelayAfterResponse(c *transaction, call Call) {
 	c.timing.responseTime = 0
 }
 
+// recordPendingDelay samples a context whose first request was late, and which has since been idle or
+// waiting. A congested link can otherwise take many seconds to deliver the first samples.
+func (m *clientMonitor) recordPendingDelay(c *transaction) {
+	now := m.leader.Loop.Now()
+	pendingTime := now - c.timeline.phaseStartTime
+	if !c.timing.isOpening || !c.isOpen() || c.hasCommitCall() || pendingTime < lease.MinRoundTrip || now-c.creationTime > api.IdleTimeout {
+		return
+	}
+	if delay := min(pendingTime, m.getTransitTime(c)); delay >= lease.MinRoundTrip && delay > m.getRoundTrip(c) {
+		m.leases.RoundTrips.RecordDelay(c.leaseKey, delay, true, now)
+	}
+}
+
 // getTransitTime returns the time from the start of c to the creation of its context, without the waits for
 // this node. It includes the offset of the client's clock, and is therefore never the only evidence.
 func (m *clientMonitor) getTransitTime(c *transaction) time.Duration {

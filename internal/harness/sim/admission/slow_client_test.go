@@ -98,6 +98,21 @@ func TestSlowClientDelaysNoOtherClientAndCommitsAfterwards(t *testing.T) {
 	}
 }
 
+func TestSlowClientIsDetectedBeforeItsSecondRequestsArrive(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		healthy, slow := newRemoteStream(s, 1), newRemoteStream(s, 1)
+		slow.startRemotePayment()
+		slow.requireCommits(0)
+		setRoundTrip(s, slow.host.ID, 8*time.Second)
+		slow.startArrivals(100, 500*time.Millisecond)
+		s.SleepFor(5 * time.Second)
+		healthy.startRemotePayment()
+		maxLatency, _ := healthy.requireCommits(0)
+		s.Require(maxLatency < 400*time.Millisecond, "the healthy client's payment took %v, expected less than 400ms", maxLatency)
+	})
+}
+
 func TestDistantClientGetsTurnsOnKeyThatIsAlwaysAwaited(t *testing.T) {
 	t.Parallel()
 	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
