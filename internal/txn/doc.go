@@ -42,7 +42,10 @@
 // For a busy key, the leader estimates each wait from the interval between grants. It schedules the
 // clients' reruns 1⅛ intervals apart, so the excess waits in the clients without locks or messages. An
 // arriving burst lengthens the intervals, so such transactions first stay in the queue for up to a
-// sixteenth of their deadline, and at most a second.
+// sixteenth of their deadline, and at most a second. Unusually long intervals give no distant times.
+//
+// The transactions of a client with a long round trip yield to the waiters of much faster ones, whatever
+// their ages. See slow_client.go.
 //
 // Adds to one key run concurrently; see package escrow. A reservation lasts from the proposal of the commit
 // or prepare record until the commit is applied or the abort is certain. A commit that is executed in steps

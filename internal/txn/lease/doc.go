@@ -18,6 +18,8 @@
 // silent. A commit is therefore not lost to any queue, in the client, a socket or a node. Package resolver
 // bounds that wait for a restricted certificate.
 //
+// The Table also holds the round trips of slow sessions, which the node's leaders measure.
+//
 // # Invariants
 //
 // A lease decides no outcome. A transaction whose record is proposed is never aborted for its silence;
