@@ -130,10 +130,20 @@ func (s *Sink) callWithTimeout(ctx context.Context, call func(context.Context) e
 // commitWithRecord ends the open transaction with a record in the cursor topic.
 func (s *Sink) commitWithRecord(ctx context.Context, record *kgo.Record) error {
 	record.Topic = s.config.CursorTopic
-	if err := s.kafka.ProduceSync(ctx, record).FirstErr(); err != nil {
+	// ProduceSync would ignore ctx once the record is sent.
+	promise := kgo.AbortingFirstErrPromise(s.kafka)
+	s.kafka.Produce(ctx, record, promise.Promise())
+	if err := s.waitForRecords(ctx, promise); err != nil {
 		return err
 	}
 	return s.kafka.EndTransaction(ctx, kgo.TryCommit)
+}
+
+func (s *Sink) waitForRecords(ctx context.Context, records *kgo.FirstErrPromise) error {
+	if err := s.kafka.Flush(ctx); err != nil {
+		return err
+	}
+	return records.Err()
 }
 
 // CopyEvents produces events, which must start at Cursor, until they end or an error occurs.
@@ -183,10 +193,7 @@ func (s *Sink) CopyEvents(ctx context.Context, events iter.Seq2[client.FeedEvent
 
 // commitCursor commits only if the brokers have accepted all records, which EndTransaction does not check.
 func (s *Sink) commitCursor(ctx context.Context, records *kgo.FirstErrPromise, cursor string) error {
-	if err := s.kafka.Flush(ctx); err != nil {
-		return err
-	}
-	if err := records.Err(); err != nil {
+	if err := s.waitForRecords(ctx, records); err != nil {
 		return err
 	}
 	return s.commitWithRecord(ctx, s.newCursorRecord(cursor))

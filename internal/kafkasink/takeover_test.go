@@ -3,6 +3,7 @@ package kafkasink
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -193,4 +194,22 @@ func TestSinkFencesReleaseBeforeItsFirstCursor(t *testing.T) {
 	f.config.Start, f.config.End = []byte("a"), []byte("z")
 	f.openSink("")
 	require.Error(t, running.EndTransaction(f.ctx, kgo.TryCommit))
+}
+
+func TestTimeoutEndsWaitForSentCursor(t *testing.T) {
+	f := newFixture(t)
+	sink := f.openSink("")
+	sink.config.Timeout = time.Second
+	f.broker.ControlKey(kmsg.Produce.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		go f.broker.Close()
+		return nil, io.EOF, true
+	})
+	ended := make(chan error, 1)
+	go func() { ended <- sink.CopyEvents(f.ctx, newEvents("@1")) }()
+	select {
+	case err := <-ended:
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	case <-f.ctx.Done():
+		t.Fatal("CopyEvents has not returned")
+	}
 }
