@@ -24,6 +24,9 @@ func WithSuspender(ctx context.Context, suspender Suspender) context.Context {
 	return context.WithValue(ctx, suspenderKey{}, suspender)
 }
 
+// WithoutSuspender returns a context for another goroutine than the caller's.
+func WithoutSuspender(ctx context.Context) context.Context { return WithSuspender(ctx, nil) }
+
 // isActive reports whether the call waits for anything but the end of an outage.
 func (c *Call) isActive() bool {
 	if c.isOverloaded {

@@ -23,7 +23,7 @@ const (
 // error, as one before format version 3 does, and any to the role reader.
 func (p *Pins) startRelay(ctx context.Context) (stop context.CancelFunc) {
 	c := p.Cluster
-	ctx, stop = context.WithCancel(ctx)
+	ctx, stop = context.WithCancel(router.WithoutSuspender(ctx))
 	c.Platform.Go(func() {
 		for c.Platform.Sleep(ctx, relayDelay) == nil {
 			if err := p.relayCut(ctx); err != nil && !errors.Is(err, router.ErrDeadline) {

@@ -22,7 +22,7 @@ const (
 // renewal waits for another, so unavailable partitions do not delay those of the others.
 func (p *Pins) startRenewal(ctx context.Context) {
 	c, interval := p.Cluster, p.Timeout/renewalsPerTimeout
-	ctx, p.stopRenewal = context.WithCancel(context.WithoutCancel(ctx))
+	ctx, p.stopRenewal = context.WithCancel(context.WithoutCancel(router.WithoutSuspender(ctx)))
 	c.Platform.Go(func() {
 		for spans := p.Spans; ; {
 			spacing := max(interval/time.Duration(1+len(spans)/renewalSpanCount), minRenewalSpacing)
