@@ -7,8 +7,8 @@ var plantedReelectionBugs = []plantedBug{
 		"if false {",
 	}}},
 	{"dropping a logged commit as late", "txn/manager.go", []replacement{{
-		"m.answerFromRecord(call) || declared.IsDroppedIfLate && m.dropIfLate(call)",
-		"declared.IsDroppedIfLate && m.dropIfLate(call) || m.answerFromRecord(call)",
+		"m.answerFromRecord(call) || declared.IsDroppedIfLate && m.DropIfLate(call)",
+		"declared.IsDroppedIfLate && m.DropIfLate(call) || m.answerFromRecord(call)",
 	}}},
 	{"aborting a prepared transaction on a report", "txn/resolver/reported_abort.go", []replacement{{
 		"s.startRound(r, true, false)",
