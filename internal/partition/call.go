@@ -30,7 +30,7 @@ type call struct {
 	request *api.Request
 	// replica is set while the call is in its set of unanswered calls.
 	replica *replica
-	// byteCount is the size of request, which the worker counts meanwhile.
+	// byteCount is the size of request, which the worker counts from handleCall to the response.
 	byteCount int
 	// arrivalTime is when the request was queued for the loop.
 	arrivalTime time.Duration
@@ -60,8 +60,8 @@ func (c *call) Respond(response *api.Response) {
 	c.worker.permits.ReleaseParkedSlot(&c.parkedSlot)
 	if c.replica != nil {
 		c.replica.calls.Remove(c)
-		c.worker.resources.AddMemoryBytes(-c.byteCount)
 	}
+	c.worker.resources.AddMemoryBytes(-c.byteCount)
 	if response == nil || c.request.Id == 0 {
 		return
 	}
@@ -194,12 +194,14 @@ func (r *replica) handleCall(c *call) {
 	if r.worker.resources.CutGroups.HandleCall(c) {
 		return
 	}
-	if r.leader == nil && c.request.GetRead().GetAllowsFollower() && !r.worker.resources.IsMemoryFull() {
+	isFollowerRead := r.leader == nil && c.request.GetRead().GetAllowsFollower() && !r.worker.resources.IsMemoryFull()
+	c.byteCount = estimateRequestMemory(c.request)
+	r.worker.resources.AddMemoryBytes(c.byteCount)
+	if isFollowerRead {
 		r.startFollowerRead(c)
 		return
 	}
-	c.replica, c.byteCount = r, estimateRequestMemory(c.request)
-	r.worker.resources.AddMemoryBytes(c.byteCount)
+	c.replica = r
 	r.calls.Add(c)
 	r.dispatchCall(c)
 }

@@ -14,6 +14,9 @@ func (c *call) GetClient() string {
 	return ""
 }
 
+// GetConnection implements txn.Call.
+func (c *call) GetConnection() env.Sender { return env.GetConnection(c.client) }
+
 // CollectDiagnostics calls done, on some loop, with up to limit elements per loop in each list.
 func (s *ReplicaStore) CollectDiagnostics(limit int, done func(*api.Diagnostics)) {
 	results := make([]*api.Diagnostics, len(s.workers))

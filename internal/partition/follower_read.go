@@ -20,10 +20,9 @@ func (r *replica) canServeFollowerRead(request *api.Request) bool {
 
 // startFollowerRead reads outside the event loop. The state may be replaced while c waits for its turn.
 func (r *replica) startFollowerRead(c *call) {
-	resources, read, byteCount := r.worker.resources, c.request.GetRead(), estimateRequestMemory(c.request)
-	resources.AddMemoryBytes(byteCount)
-	resources.AddBackgroundRead(func() (func() int, func()) {
-		if resources.AddMemoryBytes(-byteCount); !r.canServeFollowerRead(c.request) {
+	resources, read := &r.worker.resources, c.request.GetRead()
+	resources.AddReadForCall(c, func() (func() int, func()) {
+		if !r.canServeFollowerRead(c.request) {
 			r.worker.redirect(c, r.getRoute())
 			return nil, nil
 		}

@@ -36,7 +36,7 @@ func (f *FollowerReads) TryRead(ctx context.Context, key []byte, newRequest func
 	}
 	nodeID, request := nodeIDs[r.platform.GetRandom()%uint64(len(nodeIDs))], newRequest(span)
 	request.PartitionId, request.RangeGeneration, request.Permit = span.Id, span.RangeGeneration, api.Permit_PERMIT_EXEMPT
-	request.GetRead().AllowsFollower = true
+	request.GetRead().AllowsFollower, request.TimeoutMs = true, api.ConvertToMilliseconds(minResendInterval)
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
 	mailbox.Send(r.cache.getAddress(nodeID), 0, request)

@@ -52,12 +52,14 @@ func (m *Manager) countRetainedRows() {
 }
 
 // addBackgroundJob is AddBackgroundRead for a job without a result for a client.
-func (r *Resources) addBackgroundJob(run, done func()) { r.AddBackgroundRead(newJobRead(run, done)) }
+func (r *Resources) addBackgroundJob(run, done func()) {
+	r.AddBackgroundRead(nil, newJobRead(run, done))
+}
 
 // addJobByAge is addBackgroundJob for the large commit of c. As in scheduleStep, the oldest goes first.
 func (r *Resources) addJobByAge(c *transaction, run, done func()) {
 	r.pendingLoads.addWork(c, newJobRead(run, done))
-	r.AddBackgroundRead(func() (func() int, func()) { return r.pendingLoads.takeOldest()() })
+	r.AddBackgroundRead(nil, func() (func() int, func()) { return r.pendingLoads.takeOldest()() })
 }
 
 func newJobRead(run, done func()) service.BackgroundRead {

@@ -81,7 +81,7 @@ func (m *clientMonitor) hasAwaitedCommit(c *transaction) bool {
 	if c.call == nil || c.call.GetRequest().GetCommit() == nil {
 		return false
 	}
-	timeout := getRequestTimeout(c.call)
+	timeout := service.GetRequestTimeout(c.call)
 	return timeout == 0 || m.leader.Loop.Now()-c.call.GetArrivalTime() < timeout+service.AbandonedDelay
 }
 

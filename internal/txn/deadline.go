@@ -1,34 +1,18 @@
 package txn
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // maxDeadlineTimerDelay bounds how long a timer retains a context that has stopped waiting.
 const maxDeadlineTimerDelay = time.Second
 
-func getRequestTimeout(call Call) time.Duration {
-	return time.Duration(call.GetRequest().TimeoutMs) * time.Millisecond
-}
-
-// dropIfLate refuses a request whose caller has stopped waiting.
-func (m *Manager) dropIfLate(call Call) (isDropped bool) {
-	timeout, delay := getRequestTimeout(call), m.Loop.Now()-call.GetArrivalTime()
-	if timeout == 0 || delay < timeout {
-		return false
-	}
-	m.Metrics.Increment(metrics.RequestsLate)
-	m.leader.ShedCall(call, fmt.Sprintf("the request was queued for %v, which exceeds its timeout of %v", delay, timeout))
-	return true
-}
-
 // getLockDeadline returns the time until which call may wait for a lock.
 func getLockDeadline(call Call) time.Duration {
-	timeout := getRequestTimeout(call)
+	timeout := service.GetRequestTimeout(call)
 	if timeout == 0 {
 		timeout = api.MaxTimeout
 	}

@@ -161,7 +161,7 @@ func (m *Manager) Close() {
 // Handle executes a valid request. It must not be called after Freeze.
 func (m *Manager) Handle(call Call) {
 	declared := requests.Describe(call.GetRequest())
-	if m.answerFromRecord(call) || declared.IsDroppedIfLate && m.dropIfLate(call) {
+	if m.answerFromRecord(call) || declared.IsDroppedIfLate && m.DropIfLate(call) {
 		return
 	}
 	if handle := m.handlers[declared.Handler]; handle != nil {

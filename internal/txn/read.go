@@ -150,7 +150,7 @@ func (r *reader) refuseIfReadBlocked(c *transaction) (isRefused bool) {
 // that a partition without a quorum holds no pages.
 func (r *reader) startScan(call Call, bounds *api.RangeRead) {
 	r.leader.ConfirmLeadership(r.leader.SkipIfFrozen(func() {
-		r.waitingReads.ReadInBackground(call, func() (func() int, func()) {
+		r.leader.ReadInBackground(call, func() (func() int, func()) {
 			page, read := r.leader.Partition.Rows.OpenPage(storage.View{}, bounds, nil)
 			return read, func() { r.startConfirmedRead(call, &pendingPage{page: page}) }
 		})

@@ -33,7 +33,7 @@ func (m *Manager) preparePage(c *transaction, bounds *api.RangeRead) bool {
 	scan := &pendingPage{sequence: c.sequence, bounds: bounds}
 	c.read.scan = scan
 	m.locks.CancelWait(&c.Owner)
-	m.AddBackgroundRead(func() (func() int, func()) {
+	m.AddBackgroundRead(c.call.GetConnection(), func() (func() int, func()) {
 		if m.leader.IsFrozen() || c.read.scan != scan {
 			return nil, nil
 		}

@@ -37,7 +37,7 @@ func (r *reader) reviewRead(c *transaction, wait readWait) {
 		r.discardTentativeRead(wait.tentative)
 		return
 	}
-	timeout := getRequestTimeout(c.call)
+	timeout := service.GetRequestTimeout(c.call)
 	isAbandoned := timeout != 0 && r.leader.Loop.Now()-c.call.GetArrivalTime() > timeout
 	if isAbandoned || wait.slowHolder != nil && r.resolver.RefuseIfBlocked(c.call, &wait.slowHolder.record) {
 		r.discardTentativeRead(wait.tentative)

@@ -16,3 +16,11 @@ type RequestSender interface {
 	// GetConnection returns the same comparable value for all requests of a connection.
 	GetConnection() Sender
 }
+
+// GetConnection identifies the connection of the sender of a request.
+func GetConnection(client Sender) Sender {
+	if sender, isPerRequest := client.(RequestSender); isPerRequest {
+		return sender.GetConnection()
+	}
+	return client
+}

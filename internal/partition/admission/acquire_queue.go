@@ -52,7 +52,7 @@ func (w *Window) HandleAcquire(call Call, client env.Sender) {
 		return
 	}
 	isBatch := call.GetRequest().IsBatch
-	c := acquireRequest{Call: call, source: acquireSource{getConnection(client), acquire.GetStale() || isBatch, isBatch}, callCount: int(acquire.Count), arrivalTime: w.loop.Now()}
+	c := acquireRequest{Call: call, source: acquireSource{env.GetConnection(client), acquire.GetStale() || isBatch, isBatch}, callCount: int(acquire.Count), arrivalTime: w.loop.Now()}
 	w.metrics.Add(metrics.RequestsShed, int64(acquire.GetRefusedCount()))
 	if !w.throttleAcquire(c) {
 		w.queueAcquire(c)

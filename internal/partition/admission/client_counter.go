@@ -22,14 +22,6 @@ func (c *clientCounter) recordCall(connection env.Sender, now time.Duration) {
 	c.clients[connection] = struct{}{}
 }
 
-// getConnection identifies the connection of the sender of a request.
-func getConnection(client env.Sender) env.Sender {
-	if sender, isPerRequest := client.(env.RequestSender); isPerRequest {
-		return sender.GetConnection()
-	}
-	return client
-}
-
 // hasConnection covers only the current period.
 func (c *clientCounter) hasConnection(connection env.Sender) bool {
 	_, hasConnection := c.clients[connection]

@@ -62,7 +62,7 @@ func (u *grantUsage) recordGrant(connection env.Sender, isNewInLongQueue bool, n
 
 // RecordPermitUse ends the throttling of client, which has sent a request with a permit.
 func (w *Window) RecordPermitUse(client env.Sender) {
-	connection := getConnection(client)
+	connection := env.GetConnection(client)
 	if grants, hasGrants := w.usage.unusedByConnection[connection]; hasGrants {
 		delete(w.usage.unusedByConnection, connection)
 		for _, request := range grants.requests {

@@ -155,7 +155,7 @@ func (w *Window) AdmitRequest(request *api.Request, client env.Sender) bool {
 		if request.PartitionId != api.MetadataPartitionID {
 			w.sharedEndTime = w.loop.Now() + sharedDuration
 		}
-		w.clients.recordCall(getConnection(client), w.loop.Now())
+		w.clients.recordCall(env.GetConnection(client), w.loop.Now())
 	}
 	return client == nil || !w.IsOverloaded(request)
 }

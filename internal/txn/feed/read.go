@@ -66,20 +66,16 @@ func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges)
 	})
 }
 
-// startRead does nothing on a frozen leader, whose replica passes call to the next one.
 func (s *Service) startRead(call service.Call) {
 	request := call.GetRequest().GetReadChanges()
-	s.leader.AddBackgroundRead(func() (func() int, func()) {
-		if s.leader.IsFrozen() {
-			return nil, nil
-		}
+	s.leader.ReadInBackground(call, func() (func() int, func()) {
 		var response *api.Response
 		readPages := s.openRead(request)
 		read := func() int {
 			response = readPages()
 			return response.SizeVT()
 		}
-		return read, s.leader.SkipIfFrozen(func() { s.respondWithPages(call, response) })
+		return read, func() { s.respondWithPages(call, response) }
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 )
 
 // Call is a client's request that awaits its response.
@@ -15,6 +16,8 @@ type Call interface {
 	GetClient() string
 	// IsFromClient is false for the request of another partition, and for a one-way request that a node has forwarded.
 	IsFromClient() bool
+	// GetConnection identifies the connection of the client, and is nil for a partition's call.
+	GetConnection() env.Sender
 	// Respond sends response, or nothing if it is nil. Later calls are ignored.
 	Respond(response *api.Response)
 	// ReserveResult reports whether the client has room for a result of byteCount bytes,

@@ -12,6 +12,7 @@
 // # Background reads
 //
 // A scan or a read of a snapshot may wait for the disk, or skip any number of deleted rows. It
-// therefore runs outside the loop, on a fixed view of the engine, four at a time per loop. A result
+// therefore runs outside the loop, on a fixed view of the engine, four at a time per loop, and
+// connections take turns. A result
 // of api.LargeMessageBytes or more returns to the loop as bulk work, and counts against its client's memory.
 package service

@@ -2,6 +2,7 @@ package service
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -39,8 +40,9 @@ const retentionTickCount = 32
 // GetRetentionTickInterval returns the time between two logpb.RetentionTick entries of a partition.
 func (s Settings) GetRetentionTickInterval() time.Duration { return s.Retention / retentionTickCount }
 
-// Environment is what all leaders on one event loop share.
+// Environment is what all leaders on one event loop share. A copy would escape the loop's limits.
 type Environment struct {
+	_        [0]sync.Mutex // Makes go vet report a copy.
 	Settings Settings
 	Loop     *eventloop.Loop
 	Runtime  env.Runtime

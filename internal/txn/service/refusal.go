@@ -1,6 +1,7 @@
 package service
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -16,14 +17,30 @@ const MinRetryDelay = 50 * time.Millisecond
 const outageRetryDelay = 250 * time.Millisecond
 
 // ShedCall refuses call as overloaded, which makes its client repeat it.
-func (l *Leadership) ShedCall(call Call, reason string) {
-	call.Respond(l.NewShedResponse(reason, MinRetryDelay))
+func (e *Environment) ShedCall(call Call, reason string) {
+	call.Respond(e.NewShedResponse(reason, MinRetryDelay))
 }
 
 // NewShedResponse also counts the request as shed.
-func (l *Leadership) NewShedResponse(reason string, retryDelay time.Duration) *api.Response {
-	l.Metrics.Increment(metrics.RequestsShed)
+func (e *Environment) NewShedResponse(reason string, retryDelay time.Duration) *api.Response {
+	e.Metrics.Increment(metrics.RequestsShed)
 	return &api.Response{Error: &api.Error{Code: api.ErrorCode_ERROR_CODE_OVERLOADED, Message: reason, RetryAfterMs: uint32(retryDelay.Milliseconds())}}
+}
+
+// GetRequestTimeout returns how long the sender of call waits after its arrival, or 0 without a limit.
+func GetRequestTimeout(call Call) time.Duration {
+	return time.Duration(call.GetRequest().TimeoutMs) * time.Millisecond
+}
+
+// DropIfLate refuses a request whose caller has stopped waiting.
+func (e *Environment) DropIfLate(call Call) (isDropped bool) {
+	timeout, delay := GetRequestTimeout(call), e.Loop.Now()-call.GetArrivalTime()
+	if timeout == 0 || delay < timeout {
+		return false
+	}
+	e.Metrics.Increment(metrics.RequestsLate)
+	e.ShedCall(call, fmt.Sprintf("the request was queued for %v, which exceeds its timeout of %v", delay, timeout))
+	return true
 }
 
 // RejectIfSplit answers a call that was routed by an earlier range.

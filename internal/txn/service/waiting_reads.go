@@ -7,7 +7,7 @@ import "fmt"
 const MaxWaitingReadCount = 4096
 
 // WaitingReads counts a leader's pins, and its reads outside a transaction, that wait for
-// prepared transactions or for the disk.
+// prepared transactions.
 type WaitingReads struct {
 	leader *Leadership
 	count  int
@@ -32,28 +32,9 @@ func (w *WaitingReads) IsFull() bool {
 
 // ShedCall refuses a read that would wait although IsFull holds.
 func (w *WaitingReads) ShedCall(call Call) {
-	reason := fmt.Sprintf("partition %d has reached its limit of %d reads that wait for prepared transactions or the disk", w.leader.PartitionID, MaxWaitingReadCount)
+	reason := fmt.Sprintf("partition %d has reached its limit of %d reads that wait for prepared transactions", w.leader.PartitionID, MaxWaitingReadCount)
 	if w.leader.IsMemoryFull() {
 		reason = w.leader.DescribeMemoryLimit()
 	}
 	w.leader.ShedCall(call, reason)
-}
-
-// ReadInBackground is Environment.AddBackgroundRead for call, which counts as waiting meanwhile.
-func (w *WaitingReads) ReadInBackground(call Call, open BackgroundRead) {
-	if w.IsFull() {
-		w.ShedCall(call)
-		return
-	}
-	w.AddRead()
-	w.leader.AddBackgroundRead(func() (func() int, func()) {
-		if w.leader.isFrozen {
-			return nil, nil
-		}
-		read, done := open()
-		return read, w.leader.SkipIfFrozen(func() {
-			w.RemoveRead()
-			done()
-		})
-	})
 }

@@ -53,7 +53,7 @@ func (s *Service) isPinned(read *api.Read) bool {
 // startSnapshotRead reads versions that no longer change. The pin may end while the read waits
 // for its turn, and a trim may then have deleted them.
 func (s *Service) startSnapshotRead(call service.Call, request *api.Read, view storage.View) {
-	s.WaitingReads.ReadInBackground(call, func() (func() int, func()) {
+	s.leader.ReadInBackground(call, func() (func() int, func()) {
 		if !s.isPinned(request) {
 			return func() int { return 0 }, func() { s.readSnapshot(call, request, false) }
 		}

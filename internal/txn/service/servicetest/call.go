@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 )
 
 // Call is a service.Call whose client has unlimited memory.
@@ -11,6 +12,7 @@ type Call struct {
 	Request     *api.Request
 	Response    *api.Response
 	IsAnswered  bool
+	Connection  env.Sender
 	ArrivalTime time.Duration
 	// IsFromPartition is the inverse of IsFromClient.
 	IsFromPartition bool
@@ -22,6 +24,7 @@ func (c *Call) GetRequest() *api.Request      { return c.Request }
 func (c *Call) GetArrivalTime() time.Duration { return c.ArrivalTime }
 func (c *Call) GetClient() string             { return "" }
 func (c *Call) IsFromClient() bool            { return !c.IsFromPartition }
+func (c *Call) GetConnection() env.Sender     { return c.Connection }
 
 func (c *Call) ReserveResult(byteCount int, _ func()) bool {
 	c.ReservedBytes = byteCount
