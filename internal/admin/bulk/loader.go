@@ -162,16 +162,12 @@ func (l *Loader) planBatches(ctx context.Context, rows []rowfile.Row) (batches [
 
 // writeBatch waits for as long as the cluster is overloaded.
 func (l *Loader) writeBatch(ctx context.Context, rows []rowfile.Row) error {
-	newOperation := client.Insert
+	writeRows := insertRows
 	if l.Overwrites {
-		newOperation = client.Put
-	}
-	operations := make([]client.Operation, len(rows))
-	for index, row := range rows {
-		operations[index] = newOperation(row.Key, row.Value)
+		writeRows = overwriteRows
 	}
 	for failureCount := 1; ; failureCount++ {
-		err := l.runTransaction(ctx, func(txn *client.Txn) error { return txn.Apply(ctx, operations...) })
+		err := l.runTransaction(ctx, func(txn *client.Txn) error { return writeRows(ctx, txn, rows) })
 		if _, hasExistingKey := errors.AsType[*client.ConditionError](err); hasExistingKey {
 			err = l.runTransaction(ctx, func(txn *client.Txn) error { return insertAbsentRows(ctx, txn, rows) })
 		}
@@ -198,6 +194,25 @@ func (l *Loader) runTransaction(ctx context.Context, body func(*client.Txn) erro
 		}
 		return body(txn)
 	}, client.WithoutRebuild())
+}
+
+func insertRows(ctx context.Context, txn *client.Txn, rows []rowfile.Row) error {
+	operations := make([]client.Operation, len(rows))
+	for index, row := range rows {
+		operations[index] = client.Insert(row.Key, row.Value)
+	}
+	return txn.Apply(ctx, operations...)
+}
+
+// overwriteRows takes the locks before the commit is sent. A commit that arrives after an interruption
+// therefore precedes every later write of its keys, or finds its transaction aborted.
+func overwriteRows(ctx context.Context, txn *client.Txn, rows []rowfile.Row) error {
+	for _, row := range rows {
+		if err := txn.Put(ctx, row.Key, row.Value); err != nil {
+			return err
+		}
+	}
+	return txn.Flush(ctx)
 }
 
 func insertAbsentRows(ctx context.Context, txn *client.Txn, rows []rowfile.Row) error {
