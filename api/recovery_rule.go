@@ -82,10 +82,10 @@ func LacksCommittedDescriptor(committed *Descriptor, logs map[uint64]*RecoveryRe
 	return true
 }
 
-// HasLostMajority reports whether one of ListConfigurations has no majority without lostIDs.
+// HasLostMajority reports whether one of ListConfigurations can acknowledge no commit without lostIDs.
 func HasLostMajority(newest *Descriptor, logs map[uint64]*RecoveryReply, lostIDs []uint64) bool {
 	return slices.ContainsFunc(ListConfigurations(newest, logs), func(configuration *Descriptor) bool {
-		return !configuration.HasQuorum(func(id uint64) bool { return !slices.Contains(lostIDs, id) })
+		return !configuration.CanAcknowledge(func(id uint64) bool { return !slices.Contains(lostIDs, id) })
 	})
 }
 

@@ -133,7 +133,7 @@ func (s *Survey) collectLeaders(leaders map[uint64]*api.ReplicaStatus) (pendingN
 			continue
 		}
 		voters := slices.DeleteFunc(slices.Clone(partition.Voters), func(nodeID uint64) bool { return s.Nodes[nodeID] == nil })
-		if partition.HasQuorum(func(nodeID uint64) bool { return s.Nodes[nodeID] != nil }) {
+		if partition.CanAcknowledge(func(nodeID uint64) bool { return s.Nodes[nodeID] != nil }) {
 			for _, nodeID := range voters {
 				pending[nodeID] = true
 			}

@@ -88,7 +88,7 @@ func (n *Node) handleDrainQuery(fromNodeID uint64, query *peerpb.DrainQuery) {
 			reply := &peerpb.DrainReply{Nonce: query.Nonce}
 			for _, replica := range replicas {
 				if partition := replica.Route.Partition; partition.HasReplica(fromNodeID) && partition.HasVoter(n.id) && !replica.IsCatchingUp(n.id) &&
-					n.view.CanReachMajorityWithout(partition, fromNodeID) {
+					n.view.CanReachCopies(partition, fromNodeID) {
 					reply.PartitionIds = append(reply.PartitionIds, partition.Id)
 				}
 			}
@@ -145,7 +145,7 @@ func (n *Node) findDrainRefusal(countsUnanswered bool) *api.Response {
 		remaining := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool {
 			return isUnavailable(id) || !countsLagging && (n.replicas.IsLagging(partition.Id, id) || replies[id] != nil && !n.drainCheck.hasCaughtUp(id, partition))
 		})
-		if partition.HasVoter(n.id) && !partition.HasQuorum(func(id uint64) bool { return slices.Contains(remaining, id) }) {
+		if partition.HasVoter(n.id) && !partition.CanAcknowledge(func(id uint64) bool { return slices.Contains(remaining, id) }) {
 			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, connected, caught up and undrained",
 				n.id, partition.Id, partition.Voters, remaining)
 		}

@@ -50,7 +50,7 @@ func (n *Node) SilenceReplicas(done func([]*api.StoppedReplica)) (isSilenced boo
 		peer, isMonitored := view[id]
 		return id != n.id && (peer.IsReachable || !isMonitored)
 	}
-	if n.GetLeaderCount() > 0 || !n.directory.GetRoute(api.MetadataPartitionID).GetPartition().HasQuorum(isAvailable) {
+	if n.GetLeaderCount() > 0 || !n.directory.GetRoute(api.MetadataPartitionID).GetPartition().CanAcknowledge(isAvailable) {
 		return false
 	}
 	n.isSilenced.Store(true)

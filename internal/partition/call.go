@@ -41,6 +41,8 @@ type call struct {
 	client                          env.Sender
 	callerNodeID, callerPartitionID uint64
 	isAnswered                      bool
+	// isHeld is set while the copyGate has the response.
+	isHeld bool
 	// wasExecuted is set once a leader has received the call.
 	wasExecuted bool
 	// quota is set once the call has had a large result.
@@ -52,10 +54,21 @@ func (c *call) GetRequest() *api.Request { return c.request }
 func (c *call) GetArrivalTime() time.Duration { return c.arrivalTime }
 
 func (c *call) Respond(response *api.Response) {
+	if c.isAnswered || c.isHeld {
+		return
+	}
+	if response != nil && c.request.Id != 0 && c.replica != nil && c.replica.leader != nil && c.replica.leader.holdResponse(c, response) {
+		return
+	}
+	c.sendResponse(response)
+}
+
+// sendResponse ends the call, also one whose response the copyGate holds.
+func (c *call) sendResponse(response *api.Response) {
 	if c.isAnswered {
 		return
 	}
-	c.isAnswered = true
+	c.isAnswered, c.isHeld = true, false
 	defer c.quota.release()
 	c.worker.permits.ReleaseParkedSlot(&c.parkedSlot)
 	if c.replica != nil {
@@ -144,7 +157,7 @@ func (w *worker) redirect(c *call, route *api.Route) {
 			response.Routes = &api.Routes{Nodes: []*api.NodeInfo{leader}}
 		}
 	}
-	c.Respond(response)
+	c.sendResponse(response)
 }
 
 // sendToVoters skips those that have stopped answering pings. A paused node would
@@ -210,7 +223,7 @@ func (r *replica) handleCall(c *call) {
 func (r *replica) dispatchCall(c *call) {
 	canElect := r.group.IsStarted() && !r.isRemoved && r.isVoter() && r.canReachQuorum()
 	switch {
-	case r.leader != nil && canElect && r.leader.canExecute(c.request):
+	case r.leader != nil && canElect && !r.leader.awaitsLearners(c.request) && r.leader.canExecute(c.request):
 		c.parkTime, c.wasExecuted = 0, true
 		r.worker.permits.ReleaseParkedSlot(&c.parkedSlot)
 		r.leader.execute(c)

@@ -17,7 +17,7 @@ const minorityBacklogTimeout = time.Minute
 func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 	w := l.worker
 	ownState := w.runtime.GetDiskState()
-	hasSpace := l.replica.descriptor.HasQuorum(func(id uint64) bool {
+	hasSpace := l.replica.descriptor.CanAcknowledge(func(id uint64) bool {
 		peer := w.view[id]
 		if id == w.nodeID {
 			peer.DiskState = ownState
@@ -78,7 +78,7 @@ func (l *leader) awaitsBackloggedVoter() bool {
 		return l.isBackloggedVoter(id) && l.worker.loop.Now()-l.getFollower(id).GetOverdueTime() < minorityBacklogTimeout
 	}
 	return slices.ContainsFunc(l.replica.descriptor.Voters, isWithinTimeout) ||
-		!l.replica.descriptor.HasQuorum(func(id uint64) bool { return l.isReplicating(id) && !l.isBackloggedVoter(id) })
+		!l.replica.descriptor.CanAcknowledge(func(id uint64) bool { return l.isReplicating(id) && !l.isBackloggedVoter(id) })
 }
 
 func (s *ReplicaStore) isBacklogged() bool { return s.Engine.IsBacklogged() || s.isCheckpointBehind() }

@@ -34,6 +34,7 @@ type leader struct {
 	proposals     proposal.Queue
 	confirmations proposal.Confirmations
 	caller        partitionCaller
+	gate          copyGate
 
 	replicator replication.Replicator
 	// announcesCommit sends the commit index at once, not with the next entry.
@@ -64,7 +65,7 @@ type managerReplica struct {
 func newLeader(r *replica) *leader {
 	r.worker.activateReplica(r)
 	l := &leader{replica: r, worker: r.worker, session: 1, consumptionTime: r.worker.loop.Now(), announcesCommit: true}
-	l.proposals, l.caller = r.worker.batcher.NewQueue(r.markDirty), newPartitionCaller(r.worker, r.id)
+	l.proposals, l.caller = r.worker.batcher.NewQueue(r.markDirty), newPartitionCaller(r.worker, r.id, l.sendAfterCopies)
 	l.replicator = replication.NewReplicator(l, r.log, r.worker.sendWindows, r.markDirty)
 	l.switcher = r.worker.switches.NewSwitcher(l, handoff.Replica{
 		Log: r.log, LaggingVoters: &r.lagging, Followers: &l.replicator, Wake: r.markDirty, DispatchParked: r.dispatchParked,
@@ -121,6 +122,7 @@ func (l *leader) closeManager() {
 	l.switcher.SetTransactions(nil)
 	l.session++
 	l.caller.discardCallbacks()
+	l.gate.discardHeldOutput()
 	l.replica.parkAll()
 }
 
@@ -219,6 +221,7 @@ func (l *leader) GetBacklog() txn.Backlog {
 // endTurn runs after all of Raft's output has been carried out.
 func (l *leader) endTurn() {
 	l.endReplicationTurn()
+	l.releaseHeldOutput()
 	l.switcher.AdvanceSwitch()
 	if l.split != nil {
 		l.advanceSplit()

@@ -53,7 +53,7 @@ func (l *leader) IsAwaited(nodeID uint64) bool {
 	isCurrent := func(id uint64) bool {
 		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || l.getFollower(id).IsLive(l.replica.log.Commit))
 	}
-	return l.switcher.IsTarget(nodeID) || l.replica.descriptor.HasVoter(nodeID) && !l.replica.descriptor.HasQuorum(isCurrent)
+	return l.switcher.IsTarget(nodeID) || l.replica.descriptor.ExpectsVoteOf(nodeID) && !l.replica.descriptor.CanAcknowledge(isCurrent)
 }
 
 func (l *leader) SendAppend(nodeID, previousIndex uint64, entries []raftlog.Entry) {
@@ -166,7 +166,7 @@ func (l *leader) handleViewChange(previous liveness.View) {
 		}
 	})
 	l.SendHeartbeats()
-	if !view.CanReachMajority(l.replica.descriptor) {
+	if !view.CanReachCopies(l.replica.descriptor, 0) {
 		l.redirectCalls()
 	}
 	l.switcher.SwitchIfDraining()

@@ -28,21 +28,24 @@ func (l *leader) recordTakeover(hasHandoff bool) {
 // describeCommitBlocker returns why no entry can commit, or "". A stalled or recovering voter still
 // answers pings, but acknowledges nothing.
 func (l *leader) describeCommitBlocker() string {
-	voters := l.replica.descriptor.Voters
-	absentIDs := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+	replicaIDs := l.replica.descriptor.ListReplicas()
+	absentIDs := slices.DeleteFunc(slices.Clone(replicaIDs), func(id uint64) bool {
 		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || !l.getFollower(id).IsRecovering())
 	})
-	if l.replica.descriptor.HasQuorum(func(id uint64) bool { return !slices.Contains(absentIDs, id) }) {
+	if l.replica.descriptor.CanAcknowledge(func(id uint64) bool { return !slices.Contains(absentIDs, id) }) {
 		return ""
 	}
 	slices.Sort(absentIDs)
-	return fmt.Sprintf("node %d cannot commit: of voters %v, %v are unreachable, stalled, recovering or leaving", l.worker.nodeID, voters, absentIDs)
+	return fmt.Sprintf("node %d cannot commit: of replicas %v, %v are unreachable, stalled, recovering or leaving", l.worker.nodeID, replicaIDs, absentIDs)
 }
 
-// describeWriteRefusal returns why a serving leader refuses writes until an operator acts, or "".
+// describeWriteRefusal returns why a serving leader refuses writes, or "".
 func (l *leader) describeWriteRefusal() string {
 	if l.replica.state.State.Restore.GetIsFenced() {
 		return `refuses reads and writes until its restore is complete; see "handoffdb backup status"`
+	}
+	if learnerIDs := l.listAwaitedLearners(); len(learnerIDs) > 0 {
+		return fmt.Sprintf("accepts no commit until it has enough copies again: nodes %v are receiving one", learnerIDs)
 	}
 	if shortage := l.GetDiskShortage(); shortage.State != api.DiskState_DISK_STATE_NORMAL && !shortage.IsTemporary && l.replica.id != api.MetadataPartitionID {
 		return fmt.Sprintf("accepts only reads and deletes: node %d has too little disk space", shortage.NodeID)

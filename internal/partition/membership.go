@@ -112,9 +112,13 @@ func (r *replica) applyMembershipChange(change *consensus.Change) {
 	// Without the commit index in the log, a restart would wait for a voter that this
 	// change has excluded.
 	r.log.WriteRecord(nil)
+	wasRegainingVoters := r.descriptor.IsRegainingVoters()
 	r.setDescriptor(r.state.State.Partition)
 	if r.leader == nil {
 		return
+	}
+	if wasRegainingVoters {
+		r.worker.loop.Post(r.dispatchParked)
 	}
 	r.leader.excludedID = membership.FindDepartingVoter(r.descriptor, r.group.ListPendingDescriptors()...)
 	// An earlier leader may have proposed the removal.

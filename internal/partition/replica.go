@@ -179,9 +179,9 @@ func (r *replica) getRoute() *api.Route {
 	return route
 }
 
-// canReachQuorum reports whether a majority of the voters is reachable and may take part.
+// canReachQuorum reports whether majorities of the voters and of the replicas are reachable and may take part.
 func (r *replica) canReachQuorum() bool {
-	return r.worker.view.CanReachMajority(r.descriptor) && r.rejoin.ListLostVoters() == nil
+	return r.worker.view.CanReachCopies(r.descriptor, 0) && r.rejoin.ListLostVoters() == nil
 }
 
 // markDirty schedules processReady for the end of the turn.

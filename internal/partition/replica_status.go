@@ -49,7 +49,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 	return status
 }
 
-// describeMissingQuorum returns which dead voters the partition needs, or "".
+// describeMissingQuorum returns which dead replicas the partition needs, or "".
 func (r *replica) describeMissingQuorum() string {
 	view := r.worker.view
 	// A pending demotion commits only on both of the remaining voters.
@@ -60,8 +60,12 @@ func (r *replica) describeMissingQuorum() string {
 	}
 	canVote := func(id uint64) bool { return view[id].IsReachable && r.getNewestDescriptor().HasReplica(id) }
 	for _, partition := range partitions {
-		if remedy := r.rejoin.DescribeRemedy(partition.Voters); remedy != "" && !partition.HasQuorum(canVote) {
-			unreachable := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return view[id].IsReachable })
+		awaitedIDs := partition.Voters
+		if partition.HasQuorum(canVote) {
+			awaitedIDs = partition.ListReplicas()
+		}
+		if remedy := r.rejoin.DescribeRemedy(awaitedIDs); remedy != "" && !partition.CanAcknowledge(canVote) {
+			unreachable := slices.DeleteFunc(slices.Sorted(slices.Values(awaitedIDs)), func(id uint64) bool { return view[id].IsReachable })
 			return fmt.Sprintf("no majority without nodes %v%s", unreachable, remedy)
 		}
 	}

@@ -60,6 +60,11 @@ func (v View) CanReachMajorityWithout(partition *api.Descriptor, excludedID uint
 	return partition.HasQuorum(func(id uint64) bool { return v[id].IsReachable && id != excludedID })
 }
 
+// CanReachCopies reports whether the reachable replicas other than excludedID can acknowledge a commit.
+func (v View) CanReachCopies(partition *api.Descriptor, excludedID uint64) bool {
+	return partition.CanAcknowledge(func(id uint64) bool { return v[id].IsReachable && id != excludedID })
+}
+
 // NeedsDegradedNode reports whether each reachable quorum of partition has a degraded node.
 func (v View) NeedsDegradedNode(partition *api.Descriptor) bool {
 	return v.CanReachMajority(partition) && !partition.HasQuorum(func(id uint64) bool { return v[id].IsReachable && !v[id].IsDegraded })

@@ -45,8 +45,8 @@ func decodeLogRecords(batches []logRecord) (records []*logpb.LogRecord) {
 	return records
 }
 
-func (a Acknowledgements) observeSync(batches []logRecord) {
-	for _, record := range decodeLogRecords(batches) {
+func (a Acknowledgements) observeSync(records []*logpb.LogRecord) {
+	for _, record := range records {
 		replica := a[record.PartitionId]
 		if index, isDetermined := getEndIndex(record); isDetermined {
 			replica.index = index

@@ -111,7 +111,7 @@ func (p *Process) handleConflict(conflict *processepoch.Conflict) {
 // StartClone starts a second machine with m's ID on image.
 func (m *Machine) StartClone(image *DiskImage) {
 	m.RecordFault("clone", "n%d", m.ID)
-	m.Clone = &Machine{Cluster: m.Cluster, ID: m.ID, Config: m.Config, Image: image, Disk: DiskState{latency: m.Disk.latency}}
+	m.Clone = &Machine{Cluster: m.Cluster, ID: m.ID, Config: m.Config, Image: image, Disk: DiskState{latency: m.Disk.latency}, syncedIndexes: m.syncedIndexes}
 	m.Clone.ClockOffset = m.DrawDuration(-time.Hour, time.Hour)
 	m.Clone.StartProcess()
 }

@@ -85,6 +85,8 @@ type Cluster struct {
 	NewestTerms map[uint64]uint64
 	// appliedCommits holds the transactions that any replica applied as committed.
 	appliedCommits map[api.TransactionID]bool
+	// recordIndexes holds the log indexes of the commit and prepare records.
+	recordIndexes map[recordKey]uint64
 	// probeMissChance is the probability that Engine.Probe reports a cached key as cold.
 	probeMissChance float64
 }
@@ -101,6 +103,7 @@ func RunScenario(seed uint64, trace io.Writer, scenario func(c *Cluster)) Result
 		Leaders:           map[PartitionTerm]*Process{},
 		NewestTerms:       map[uint64]uint64{},
 		appliedCommits:    map[api.TransactionID]bool{},
+		recordIndexes:     map[recordKey]uint64{},
 	}
 	c.Control = c.AddHost()
 	c.ControlNetwork = c.Control.NewNetwork(nil).(*ClientNetwork)
@@ -182,7 +185,7 @@ func (c *Cluster) StartEmptyFounders(config ClusterConfig) {
 func (c *Cluster) addMachine(config node.Config, diskLatency time.Duration) *Machine {
 	m := &Machine{
 		Cluster: c, ID: config.Node.Id, Config: config, Image: NewDiskImage(),
-		Disk: DiskState{latency: diskLatency}, peerIncarnations: map[uint64]int{},
+		Disk: DiskState{latency: diskLatency}, peerIncarnations: map[uint64]int{}, syncedIndexes: map[uint64]uint64{},
 	}
 	c.Machines = append(c.Machines, m)
 	c.machinesByAddress[config.Node.Address] = m

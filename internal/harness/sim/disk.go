@@ -159,7 +159,9 @@ func (l *simulatedLog) startSync() {
 		l.process.writeTrace("n%d synced %d records", l.process.machine.ID, len(callbacks))
 		l.image.lastSyncPosition = l.image.syncedPosition
 		l.image.syncedPosition, l.isSyncing = position, false
-		l.image.Acknowledged.observeSync(batches)
+		records := decodeLogRecords(batches)
+		l.image.Acknowledged.observeSync(records)
+		l.process.machine.observeSyncedIndexes(records)
 		for _, done := range callbacks {
 			done()
 		}

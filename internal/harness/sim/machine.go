@@ -49,6 +49,8 @@ type Machine struct {
 	lastCrash  CrashKind
 	// peerIncarnations holds the newest process of each peer that was heard from.
 	peerIncarnations map[uint64]int
+	// syncedIndexes holds, by partition ID, the highest index that any disk of the node has synced.
+	syncedIndexes map[uint64]uint64
 	cloneState
 }
 
@@ -120,6 +122,7 @@ func (m *Machine) endProcess(kind CrashKind) {
 	image := m.Image.DrawCrashImage(m.Scheduler)
 	m.Counters["fault_unsynced_record_loss"] += uint64(len(m.Image.records) - len(image.records))
 	m.checkAcknowledgements(image)
+	m.observeSyncedIndexes(decodeLogRecords(image.records[image.countRecordsBefore(m.Image.syncedPosition):]))
 	m.Image = image
 	if kind != CrashKill {
 		return
@@ -207,6 +210,8 @@ func (m *Machine) ReceiveRequest(client *ClientNetwork, request *api.Request) {
 			return
 		}
 		m.traceMessage("receive", Link{From: client.Host.ID, To: m.ID}, request)
-		receiver.Node.HandleRequest(request, receiver.getClientSender(client))
+		responseSender := receiver.getClientSender(client)
+		responseSender.observeRequest(request)
+		receiver.Node.HandleRequest(request, responseSender)
 	})
 }

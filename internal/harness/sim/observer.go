@@ -206,18 +206,21 @@ func (p *Process) observeLogRecord(data []byte) {
 		if record.ResetLog {
 			p.observeLocalStep(StepLogReset)
 		}
-		for _, entry := range record.Entries {
-			p.observeLocalStep(classifyEntry(entry))
+		for offset, entry := range record.Entries {
+			if entry.Configuration {
+				p.observeLocalStep(StepConfigurationEntry)
+				continue
+			}
+			command := api.MustUnmarshal(entry.Data, &logpb.Command{})
+			p.observeRecord(record.PartitionId, record.FirstIndex+uint64(offset), command)
+			p.observeLocalStep(classifyCommand(command))
 		}
 	}
 }
 
-// classifyEntry returns the step that appends entry, or "".
-func classifyEntry(entry *logpb.LogEntry) Step {
-	if entry.Configuration {
-		return StepConfigurationEntry
-	}
-	switch body := api.MustUnmarshal(entry.Data, &logpb.Command{}).Body.(type) {
+// classifyCommand returns the step that appends command, or "".
+func classifyCommand(command *logpb.Command) Step {
+	switch body := command.Body.(type) {
 	case nil:
 		return StepFirstEntryOfTerm
 	case *logpb.Command_Commit:

@@ -131,7 +131,7 @@ func (p *Process) getClientSender(client *ClientNetwork) *sender {
 		route := Link{From: p.machine.ID, To: client.Host.ID}
 		p.clientSenders[client] = &sender{process: p, link: route, maxRouteCount: client.Host.MaxRouteCount, receive: func(message proto.Message) {
 			client.receiveResponse(message.(*api.Response))
-		}}
+		}, awaitedRecords: map[uint64]recordKey{}}
 	}
 	return p.clientSenders[client]
 }
@@ -144,11 +144,16 @@ type sender struct {
 	buffer  []*Packet
 	// maxRouteCount is the Host.MaxRouteCount of a client.
 	maxRouteCount int
+	// awaitedRecords holds the unanswered commits and status queries of a client, by request ID.
+	awaitedRecords map[uint64]recordKey
 }
 
 func (s *sender) Send(message proto.Message) {
 	if s.process.HasExited {
 		return
+	}
+	if response, isResponse := message.(*api.Response); isResponse {
+		s.checkCopyCount(response)
 	}
 	// The simulator reads metrics directly, and their map is slow to encode.
 	if response, _ := message.(*api.Response); response.GetNodeStatus() != nil {

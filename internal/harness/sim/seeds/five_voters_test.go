@@ -72,3 +72,36 @@ var plantedRecoveryCountBugs = []plantedBug{
 		"entry.NodeId == fromNodeID &&",
 	}}},
 }
+
+// runDemotedVotersSeed runs the random faults while two of five replicas stay away for long enough to be demoted.
+func runDemotedVotersSeed(seed uint64, trace io.Writer) sim.Result {
+	return sim.RunScenario(seed, trace, func(c *sim.Cluster) {
+		r := &sim.RandomRun{Injector: &sim.Injector{Cluster: c}}
+		r.DrawWorkload()
+		config := r.DrawClusterConfig()
+		config.NodeCount, config.Policy = api.MaxVoterCount, &api.ClusterPolicy{ReplicaCount: api.MaxVoterCount}
+		r.StartNodes(config)
+		r.ConnectClients()
+		cut := c.Network.AddFilter(false, func(p *sim.Packet) bool { return p.InvolvesEndpoint(4) || p.InvolvesEndpoint(5) })
+		c.SleepFor(sim.SettleDuration)
+		c.Schedule(c.DrawDuration(time.Second, sim.SettleDuration), func() { c.Network.RemoveFilter(cut) })
+		r.RunWorkloadUnderFaults()
+		r.CheckResults()
+	})
+}
+
+func TestDemotedVotersSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runDemotedVotersSeed, max(*sim.SeedCount/15, 1), []string{"voters_demoted", "copy_counts_checked", "fault_wiped_disk"})
+}
+
+var plantedCopyCountBugs = []plantedBug{
+	{"an acknowledgement by a quorum of the remaining voters", "partition/copy_gate.go", []replacement{{
+		"copyCount < partition.GetMinCopyCount()",
+		"copyCount < len(partition.Voters)/2+1",
+	}}},
+	{"a held response that is sent without its copies", "partition/copy_gate.go", []replacement{{
+		"len(g.responses) > 0 && l.hasEnoughCopies(g.responses[0].index)",
+		"len(g.responses) > 0",
+	}}},
+}

@@ -60,6 +60,7 @@ var plantedScenarios = []struct {
 	{"TestSplitOffRowsSeeds", runSplitOffRowsSeed, plantedSplitOffRowsBugs},
 	{"TestSupersededLearnerSeeds", runSupersededLearnerSeed, plantedPromotionBugs},
 	{"TestForgottenAcknowledgementSeeds", runForgottenAcknowledgementSeed, plantedRecoveryCountBugs},
+	{"TestDemotedVotersSeeds", runDemotedVotersSeed, plantedCopyCountBugs},
 	{"TestSilentClientSeeds", runSilentClientSeed, plantedSilentClientBugs},
 	{"TestSlowClientSeeds", runSlowClientSeed, plantedSlowClientBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},

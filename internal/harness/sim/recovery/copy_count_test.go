@@ -1,0 +1,109 @@
+package recovery
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+)
+
+// demoteNodes4And5 leaves both partitions with the voters 1 to 3.
+func demoteNodes4And5(s *sim.Script) {
+	s.GetMachine(4).CrashProcess(sim.CrashKill)
+	s.GetMachine(5).CrashProcess(sim.CrashKill)
+	s.WaitForVoterCount(1, 3)
+	s.WaitForVoterCount(2, 3)
+}
+
+// startUnacknowledgedPayment requires that a payment on both partitions does not end for a while.
+func startUnacknowledgedPayment(s *sim.Script) *sim.Future {
+	payment := s.Control.StartTask(func() error {
+		return s.Store.Apply(s.NewContext(), client.Put(sim.FirstKey, []byte("paid")), client.Put(sim.SecondKey, []byte("paid")))
+	})
+	s.SleepFor(2 * sim.SettleDuration)
+	s.Require(!payment.IsDone, "the payment has returned %v, expected it to wait for a majority of the replicas", payment.Err)
+	return payment
+}
+
+func TestTwoOfFiveReplicasServeOnlyWithAnyThird(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewFiveVoterConfig(), func(s *sim.Script) {
+		demoteNodes4And5(s)
+		s.GetMachine(3).CrashProcess(sim.DrawElement(s.Scheduler, sim.CrashKill, sim.CrashPowerLoss))
+		payment := startUnacknowledgedPayment(s)
+		overview, err := s.Admin.GetOverview(s.NewContext(), &api.GetNodeStatus{})
+		s.RequireSuccess("get the overview", err)
+		s.Require(overview.Partitions[0].State == admin.PartitionUnavailable, "partition 1 is %s, expected unavailable", overview.Partitions[0].State)
+		s.GetMachine(uint64(s.DrawInt(3, 5))).StartProcess()
+		s.RequireSuccess("pay", s.WaitForTask("the payment", payment))
+		s.RequireValue(s.Store, sim.FirstKey, "paid")
+	})
+}
+
+// Node 3 answers its pings, so only the count of copies can tell. A read must not reveal the entry either.
+func TestResponsesWaitForThirdCopyAcrossSwitch(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewFiveVoterConfig(), func(s *sim.Script) {
+		demoteNodes4And5(s)
+		cut := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool { return p.To == 3 && message.GetRaft() != nil })
+		put := s.Control.StartTask(func() error { return s.Store.Put(s.NewContext(), sim.FirstKey, []byte("paid")) })
+		s.SleepFor(100 * time.Millisecond)
+		s.StartTransfer(1, 2)
+		value, _, err := s.Store.Get(s.Control.NewTimeoutContext(sim.FailoverTimeout), sim.FirstKey)
+		s.Require(!put.IsDone && err != nil, "the put has ended (%t) or the get has returned %q, expected both to wait", put.IsDone, value)
+		s.Network.RemoveFilter(cut)
+		s.RequireSuccess("put", s.WaitForTask("the put", put))
+	})
+}
+
+func TestRecoveryResumesTwoOfFiveReplicasWithoutLoss(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewFiveVoterConfig(), func(s *sim.Script) {
+		demoteNodes4And5(s)
+		s.PutValue(sim.FirstKey, "paid")
+		s.GetMachine(3).CrashProcess(sim.CrashKill)
+		s.SleepFor(s.DrawDuration(time.Second, sim.SettleDuration))
+		s.Require(!s.RecoverPartitions(3, 4, 5).HasLoss(), "the plan has a loss, expected none")
+		s.RequireValue(s.Store, sim.FirstKey, "paid")
+		s.PutValue(sim.SecondKey, "paid")
+		s.WipeDisks(3, 4, 5)
+	})
+}
+
+func TestResumedPartitionWaitsForCopiesOnRunningNodes(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		s.WipeDisks(2, 3)
+		s.RequireLossReported(sim.FirstKey)
+		cut := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool {
+			return message.GetSnapshotOffer() != nil && message.PartitionId == 1
+		})
+		s.RecoverPartitions()
+		s.RequireValue(s.Store, sim.FirstKey, "")
+		s.SleepFor(sim.SettleDuration)
+		put := s.Control.StartTask(func() error { return s.Store.Put(s.NewContext(), sim.FirstKey, []byte("paid")) })
+		s.SleepFor(sim.SettleDuration)
+		s.Require(!put.IsDone, "the put has returned %v, expected it to wait for a second copy", put.Err)
+		refusal := s.GetReplicaStatus(1, 1).WriteRefusal
+		s.Require(strings.Contains(refusal, "nodes [2 3]"), "the leader gives the reason %q, expected one that names nodes 2 and 3", refusal)
+		s.Network.RemoveFilter(cut)
+		s.RequireSuccess("put", s.WaitForTask("the put", put))
+	})
+}
+
+// The exhausted voter would drop the appends as a learner, so no delete could be acknowledged.
+func TestThirdCopyOnExhaustedDiskKeepsItsVote(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewFiveVoterConfig(), func(s *sim.Script) {
+		demoteNodes4And5(s)
+		s.SetDisksFull(true, false, 3)
+		s.SleepFor(sim.SettleDuration)
+		s.RequireSuccess("delete", s.Store.Delete(s.NewContext(), sim.FirstKey))
+		s.SetDisksFull(false, false, 3)
+	})
+}
