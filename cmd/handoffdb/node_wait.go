@@ -20,8 +20,9 @@ func newNodeWaitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait --caught-up",
 		Short: "Wait until the next node or zone may be stopped",
-		Long: `Wait until every node answers, every replica has caught up and votes, and the
-replicas are where the policy requires. Only an explicit --timeout limits the wait.`,
+		Long: `Wait until every node answers, reaches its peers and has a working disk with
+space, every replica has caught up and votes, and the replicas are where the
+policy requires. Only an explicit --timeout limits the wait.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !isCaughtUp {

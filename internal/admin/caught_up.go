@@ -24,6 +24,8 @@ func (o *Overview) CheckCaughtUp() error {
 			return fmt.Errorf("node %d is %s: %s", node.ID, node.State, node.Detail)
 		} else if node.RecoveringCount > 0 {
 			return fmt.Errorf("node %d has replicas that are catching up: %d", node.ID, node.RecoveringCount)
+		} else if fault := cmp.Or(node.Status.DescribeFault(), node.cutLinks); fault != "" {
+			return fmt.Errorf("node %d: %s", node.ID, fault)
 		}
 	}
 	for _, route := range append(o.ListRoutes(), o.Metadata.Route) {

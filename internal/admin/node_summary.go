@@ -39,6 +39,8 @@ type NodeSummary struct {
 	Detail string `json:"detail,omitempty"`
 	// Status is the node's answer, or nil.
 	Status *api.NodeStatus `json:"-"`
+	// cutLinks is the result of Survey.describeCutLinks, and part of Detail.
+	cutLinks string
 }
 
 // summarizeNode leaves LeaderCount to the caller. status is nil exactly if err is not.
@@ -75,6 +77,21 @@ func summarizeNode(node *api.NodeInfo, status *api.NodeStatus, err error) NodeSu
 		summary.Detail = strings.TrimPrefix(summary.Detail+"; refuses a peer: "+reason, "; ")
 	}
 	return summary
+}
+
+// describeCutLinks names the nodes that answer the survey and share a partition with nodeID, but
+// that it cannot reach, or returns "". Each such pair counts as one failure of that partition.
+func (s *Survey) describeCutLinks(nodeID uint64) string {
+	status := s.Nodes[nodeID]
+	peerIDs := slices.DeleteFunc(slices.Clone(status.GetUnreachableIds()), func(peerID uint64) bool {
+		return s.Nodes[peerID] == nil || !slices.ContainsFunc(status.Replicas, func(replica *api.ReplicaStatus) bool {
+			return replica.Route.GetPartition().HasReplica(peerID)
+		})
+	})
+	if len(peerIDs) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("cannot reach nodes %v, which are running: check the network between them", peerIDs)
 }
 
 func (s *NodeSummary) addReplicas(replicas []*api.ReplicaStatus) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -196,7 +197,8 @@ func (s *Survey) buildOverview(nodes []*api.NodeInfo, leaders map[uint64]*api.Re
 	var diagnostics []*api.Diagnostics
 	for _, node := range nodes {
 		summary := summarizeNode(node, s.Nodes[node.Id], s.Failures[node.Id])
-		summary.LeaderCount = leaderCounts[node.Id]
+		summary.LeaderCount, summary.cutLinks = leaderCounts[node.Id], s.describeCutLinks(node.Id)
+		summary.Detail = strings.Trim(summary.Detail+"; "+summary.cutLinks, "; ")
 		overview.Nodes = append(overview.Nodes, summary)
 		diagnostics = append(diagnostics, s.diagnostics[node.Id])
 	}
