@@ -89,7 +89,8 @@ func TestTokenOfBeginDoesNotRestartTransactionWithLostStatements(t *testing.T) {
 					s.RequireSuccess("execute", err)
 					loseContext(s)
 					err = reuseToken(s, token)
-					s.Require(errors.Is(err, client.ErrContextLost), "the call returned %v, expected %v", err, client.ErrContextLost)
+					expected := map[string]error{"failover": client.ErrContextLost, "timeout": client.ErrTimeout}[lossName]
+					s.Require(errors.Is(err, expected), "the call returned %v, expected %v", err, expected)
 					s.RequireValue(s.Store, sim.FirstKey, "")
 					s.RequireValue(s.Store, sim.SecondKey, "")
 					s.RequireSuccess("commit without statements", s.Store.CommitDetached(s.NewContext(), unusedToken, newTransferOperations(1)...))
