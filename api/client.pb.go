@@ -2880,8 +2880,11 @@ type Status struct {
 	SessionNumber uint64 `protobuf:"varint,601,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	// With prepared: the sender, which wants a RecordNotice if the answer is undecided. Needs format version 4.
 	SubscriberPartitionId uint64 `protobuf:"varint,602,opt,name=subscriber_partition_id,json=subscriberPartitionId,proto3" json:"subscriber_partition_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// With settle: a participant has lost its context, so a refusal has the cause CONTEXT_LOST.
+	// A node of format version 4 ignores it.
+	ContextLost   bool `protobuf:"varint,800,opt,name=context_lost,json=contextLost,proto3" json:"context_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -2982,6 +2985,13 @@ func (x *Status) GetSubscriberPartitionId() uint64 {
 		return x.SubscriberPartitionId
 	}
 	return 0
+}
+
+func (x *Status) GetContextLost() bool {
+	if x != nil {
+		return x.ContextLost
+	}
+	return false
 }
 
 type Outcome struct {
@@ -4267,7 +4277,7 @@ const file_client_proto_rawDesc = "" +
 	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12\x1d\n" +
 	"\n" +
 	"fenced_ids\x18\x02 \x03(\fR\tfencedIds\x12%\n" +
-	"\x0eabort_receipts\x18\x03 \x03(\x06R\rabortReceipts\"\x80\x03\n" +
+	"\x0eabort_receipts\x18\x03 \x03(\x06R\rabortReceipts\"\xa4\x03\n" +
 	"\x06Status\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\x12\x1d\n" +
@@ -4281,7 +4291,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
 	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\x127\n" +
-	"\x17subscriber_partition_id\x18\xda\x04 \x01(\x04R\x15subscriberPartitionIdB\r\n" +
+	"\x17subscriber_partition_id\x18\xda\x04 \x01(\x04R\x15subscriberPartitionId\x12\"\n" +
+	"\fcontext_lost\x18\xa0\x06 \x01(\bR\vcontextLostB\r\n" +
 	"\v_loss_count\"\xa0\x03\n" +
 	"\aOutcome\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.handoffdb.TransactionStateR\x05state\x12\x1c\n" +

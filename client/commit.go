@@ -182,9 +182,17 @@ func (t *Txn) handleVote(batch *router.Batch, p *participant, vote *api.Outcome)
 
 // forceOutcome asks the home partition for the outcome, after the client gave up on the
 // commit for reason.
+//
+// Invariant: a detached transaction reports ErrContextLost only within its timeout, and only if that is
+// the recorded cause. Its caller may then replay it under a new ID, which would undo any other abort.
 func (t *Txn) forceOutcome(ctx context.Context, reason error) error {
+	isFailover := t.isDetached() && errors.Is(reason, ErrContextLost)
+	// A leader forgets a context some time after its timeout, and then answers as after a failover.
+	if isFailover && t.client.platform.GetWallTime()-t.id.StartTime() >= int64(t.detachedTimeout) {
+		reason, isFailover = &AbortedError{t.id, ErrTimeout}, false
+	}
 	// The transaction holds locks meanwhile, so it must not wait behind the queries of GetStatus.
-	outcome, err := t.client.queryOutcome(ctx, t.id, true, api.Permit_PERMIT_EXEMPT, 0)
+	outcome, err := t.client.sendStatusQuery(ctx, &api.Status{TransactionId: t.id[:], Settle: true, ContextLost: isFailover}, api.Permit_PERMIT_EXEMPT, 0)
 	switch cause := errors.Unwrap(reason); {
 	case err != nil && errors.Is(cause, err):
 		// ctx had already ended, and cause names the partition that did not answer.
@@ -198,7 +206,7 @@ func (t *Txn) forceOutcome(ctx context.Context, reason error) error {
 	if outcome.IsCommitted() {
 		return t.acceptCommit()
 	}
-	if specific := convertAbortedOutcome(t.id, outcome); !IsRetryable(specific) {
+	if specific := convertAbortedOutcome(t.id, outcome); isFailover || !IsRetryable(specific) {
 		reason = specific
 	}
 	t.reportedAbort = outcome

@@ -36,7 +36,8 @@ var errStatementChanged = &InvalidError{"an earlier statement of the transaction
 // *OutcomeUnknownError, an *OverloadedError or an error of ctx, the caller may only repeat
 // the identical call, call RollbackDetached or query the status. The transaction is never
 // rebuilt after a failover, and keeps its locks until its timeout, which each partition
-// counts from its first statement there.
+// counts from its first statement there. ErrContextLost means that a failover, and nothing else, has
+// ended it, within the timeout after this call.
 func (c *Client) BeginDetached(ctx context.Context, key []byte, previous Token, options ...TxnOption) (TransactionID, Token, error) {
 	t := c.Begin(options...)
 	if t.err != nil {

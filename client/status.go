@@ -89,10 +89,14 @@ func (c *Client) getTransactionTag() api.TransactionTag {
 // queryOutcome sends Status to the transaction's home partition. deadline is a
 // monotonic time, or 0 for none. With PERMIT_EXEMPT, it bypasses the node's queue of status queries.
 func (c *Client) queryOutcome(ctx context.Context, id TransactionID, settle bool, permit api.Permit, deadline time.Duration) (*api.Outcome, error) {
+	return c.sendStatusQuery(ctx, &api.Status{TransactionId: id[:], Settle: settle}, permit, deadline)
+}
+
+func (c *Client) sendStatusQuery(ctx context.Context, query *api.Status, permit api.Permit, deadline time.Duration) (*api.Outcome, error) {
 	response, err := c.router.CallUnlessAbsent(ctx, &api.Request{
-		PartitionId: id.HomePartitionID(),
+		PartitionId: TransactionID(query.TransactionId).HomePartitionID(),
 		Permit:      permit,
-		Body:        &api.Request_Status{Status: &api.Status{TransactionId: id[:], Settle: settle}},
+		Body:        &api.Request_Status{Status: query},
 	}, deadline)
 	if err != nil {
 		return nil, convertResponseError(err)

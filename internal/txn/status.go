@@ -30,9 +30,12 @@ func (m *Manager) writeAbortRecord(call Call, id api.TransactionID, c *transacti
 		c = m.addTransaction(id, 0)
 	}
 	cause := api.AbortCause_ABORT_CAUSE_SETTLED
-	if c.state == stateAborted {
+	switch {
+	case c.state == stateAborted:
 		cause = c.abortCause
-	} else if c.IsWaiting() || resolver.IsConflictQuery(call) {
+	case resolver.IsLostContextQuery(call):
+		cause = api.AbortCause_ABORT_CAUSE_CONTEXT_LOST
+	case c.IsWaiting() || resolver.IsConflictQuery(call):
 		cause = api.AbortCause_ABORT_CAUSE_CONFLICT
 	}
 	c.addObserver(call)

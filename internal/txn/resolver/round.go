@@ -83,6 +83,11 @@ func isForcingQueryWithoutSession(call service.Call) bool {
 // IsConflictQuery reports whether call forces an outcome because a transaction waits for it.
 func IsConflictQuery(call service.Call) bool { return call.GetRequest().GetStatus().GetConflict() }
 
+// IsLostContextQuery reports whether call forces an outcome because a participant has lost its context.
+func IsLostContextQuery(call service.Call) bool {
+	return call.GetRequest().GetStatus().GetContextLost()
+}
+
 // ResolvePrepared is startResolution for any reason but a wound.
 func (s *Service) ResolvePrepared(r *Record, forcesOutcome bool) {
 	s.startResolution(r, forcesOutcome, false)
@@ -157,6 +162,7 @@ func (s *Service) queryStatus(r *Record, round *queryRound, partitionID uint64) 
 	}
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{
 		TransactionId: r.ID[:], Settle: round.isForcing, Conflict: round.isConflict, Prepared: true, PrepareTimestamp: round.prepareTimestamp,
+		ContextLost: slices.ContainsFunc(round.observers, IsLostContextQuery),
 	}}}
 	if s.cluster.IsActive(format.LossCounts) {
 		request.GetStatus().LossCount = new(round.lossCountsByID[partitionID])
