@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import handoffdb.gateway.v1.GatewayOuterClass.ExecuteRequest;
 import handoffdb.gateway.v1.GatewayOuterClass.ExecuteResponse;
 import io.grpc.Deadline;
+import io.grpc.Status;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Sends a transaction's statements and commit, and replays them under a new ID in a failover. */
@@ -24,6 +26,10 @@ final class TransactionDriver {
   /** The first key of the transaction, whose partition records the outcome, or null. */
   private ByteString homeKey;
   private GatewayTransaction current;
+  /** The end of the transaction timeout, or null before the first statement or commit. */
+  private Deadline expiry;
+  /** Is set once {@code current} is a replay, whose timeout the cluster counts anew. */
+  private boolean isReplayed;
 
   TransactionDriver(
       GatewayTransaction.Environment environment, Supplier<Deadline> deadlines, long startTime) {
@@ -50,20 +56,35 @@ final class TransactionDriver {
 
   ExecuteResponse executeStatement(ExecuteRequest statement) throws CallFailure {
     ExecuteResponse result =
-        runStep((target, deadline) -> target.executeStatement(statement, deadline));
+        runTimedStep((target, deadline) -> target.executeStatement(statement, deadline));
     log.addEntry(statement, result);
     return result;
   }
 
   /** Returns the commit timestamp. */
   long commit(List<Operation> operations) throws CallFailure {
-    return homeKey == null ? 0 : runStep((target, deadline) -> target.commit(operations, deadline));
+    return homeKey == null
+        ? 0 : runTimedStep((target, deadline) -> target.commit(operations, deadline));
   }
 
   void rollback() {
     if (current != null) {
       current.rollback();
     }
+  }
+
+  /** Runs a statement or the commit, unless a replay has outlasted the transaction timeout. */
+  private <R> R runTimedStep(Step<R> step) throws CallFailure {
+    return runStep((target, deadline) -> {
+      if (expiry == null) {
+        expiry = Deadline.after(environment.transactionTimeout().toNanos(), TimeUnit.NANOSECONDS);
+      } else if (isReplayed && expiry.isExpired()) {
+        target.rollback();
+        throw new CallFailure(Status.ABORTED,
+            "the transaction timeout of " + environment.transactionTimeout() + " has passed");
+      }
+      return step.run(target, deadline);
+    });
   }
 
   private <R> R runStep(Step<R> step) throws CallFailure {
@@ -85,6 +106,7 @@ final class TransactionDriver {
           throw failure;
         }
         failover = failure;
+        isReplayed = true;
       }
     }
     throw failover;
