@@ -51,13 +51,26 @@ func (s *service) acceptRequest(ctx context.Context, request proto.Message) (*cl
 	return s.getClient(ctx)
 }
 
-// acceptToken returns the client, and the token of the transaction that the call names.
+// acceptToken returns the client, and the token of the transaction that the call names. An invalid
+// derivation aborts that transaction.
 func (s *service) acceptToken(ctx context.Context, token client.Token) (*client.Client, client.Token, error) {
 	database, err := s.getClient(ctx)
-	if derivation := getDerivation(ctx); err == nil && derivation != nil {
-		token, err = token.Derive(time.Duration(derivation.StartOffsetNs), time.Duration(derivation.AgeNs))
+	derivation := getDerivation(ctx)
+	if err != nil || derivation == nil {
+		return database, token, err
 	}
-	return database, token, err
+	startOffset := time.Duration(derivation.StartOffsetNs)
+	derived, refusal := token.Derive(startOffset, time.Duration(derivation.AgeNs))
+	if refusal == nil {
+		return database, derived, nil
+	}
+	// The token of a statement names its own transaction. That of Begin names one only with a valid offset.
+	if _, err := token.Derive(0, 0); err == nil {
+		if token, err = token.Derive(startOffset, 0); err != nil {
+			return nil, nil, err
+		}
+	}
+	return nil, nil, database.RefuseDetached(ctx, token, refusal)
 }
 
 func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (*gatewayapi.BeginResponse, error) {
