@@ -259,8 +259,10 @@ func (x *Feed) GetStartTimestamp() int64 {
 type FeedCatalog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases with every change.
-	Version       int64   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Feeds         []*Feed `protobuf:"bytes,2,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	Version int64   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Feeds   []*Feed `protobuf:"bytes,2,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	// The feed IDs of the latest UpdateFeed.add requests, oldest first. Never sent. Needs format version 5.
+	RequestedIds  []uint64 `protobuf:"fixed64,3,rep,packed,name=requested_ids,json=requestedIds,proto3" json:"requested_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *FeedCatalog) GetVersion() int64 {
 func (x *FeedCatalog) GetFeeds() []*Feed {
 	if x != nil {
 		return x.Feeds
+	}
+	return nil
+}
+
+func (x *FeedCatalog) GetRequestedIds() []uint64 {
+	if x != nil {
+		return x.RequestedIds
 	}
 	return nil
 }
@@ -447,7 +456,7 @@ type isUpdateFeed_Step interface {
 }
 
 type UpdateFeed_Add struct {
-	// Adds a feed in FEED_STATE_CREATING, unless its name is in use.
+	// Adds a feed in FEED_STATE_CREATING, unless its name is in use or an earlier request had its ID.
 	Add *Feed `protobuf:"bytes,1,opt,name=add,proto3,oneof"`
 }
 
@@ -940,10 +949,11 @@ const file_feed_proto_rawDesc = "" +
 	"\tretention\x18\x05 \x01(\x03R\tretention\x12.\n" +
 	"\x13max_partition_bytes\x18\x06 \x01(\x04R\x11maxPartitionBytes\x12*\n" +
 	"\x05state\x18\a \x01(\x0e2\x14.handoffdb.FeedStateR\x05state\x12'\n" +
-	"\x0fstart_timestamp\x18\b \x01(\x03R\x0estartTimestamp\"N\n" +
+	"\x0fstart_timestamp\x18\b \x01(\x03R\x0estartTimestamp\"s\n" +
 	"\vFeedCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12%\n" +
-	"\x05feeds\x18\x02 \x03(\v2\x0f.handoffdb.FeedR\x05feeds\"\x1e\n" +
+	"\x05feeds\x18\x02 \x03(\v2\x0f.handoffdb.FeedR\x05feeds\x12#\n" +
+	"\rrequested_ids\x18\x03 \x03(\x06R\frequestedIds\"\x1e\n" +
 	"\bGetFeeds\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xb8\x01\n" +
 	"\n" +

@@ -135,8 +135,10 @@ func (x *NamedSnapshot) GetCreationTime() int64 {
 type SnapshotCatalog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases with every update.
-	Version       int64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Snapshots     []*NamedSnapshot `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Version   int64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Snapshots []*NamedSnapshot `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The snapshot IDs of the latest UpdateSnapshot.add requests, oldest first. Never sent. Needs format version 5.
+	RequestedIds  []uint64 `protobuf:"fixed64,3,rep,packed,name=requested_ids,json=requestedIds,proto3" json:"requested_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *SnapshotCatalog) GetVersion() int64 {
 func (x *SnapshotCatalog) GetSnapshots() []*NamedSnapshot {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *SnapshotCatalog) GetRequestedIds() []uint64 {
+	if x != nil {
+		return x.RequestedIds
 	}
 	return nil
 }
@@ -324,7 +333,7 @@ type isUpdateSnapshot_Step interface {
 }
 
 type UpdateSnapshot_Add struct {
-	// Adds an inactive snapshot, unless its name is in use.
+	// Adds an inactive snapshot, unless its name is in use or an earlier request had its ID.
 	Add *NamedSnapshot `protobuf:"bytes,1,opt,name=add,proto3,oneof"`
 }
 
@@ -364,10 +373,11 @@ const file_named_snapshot_proto_rawDesc = "" +
 	"\vis_deleting\x18\x06 \x01(\bR\n" +
 	"isDeleting\x12,\n" +
 	"\x12survives_full_disk\x18\a \x01(\bR\x10survivesFullDisk\x12#\n" +
-	"\rcreation_time\x18\b \x01(\x03R\fcreationTime\"c\n" +
+	"\rcreation_time\x18\b \x01(\x03R\fcreationTime\"\x88\x01\n" +
 	"\x0fSnapshotCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x126\n" +
-	"\tsnapshots\x18\x02 \x03(\v2\x18.handoffdb.NamedSnapshotR\tsnapshots\"\"\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x18.handoffdb.NamedSnapshotR\tsnapshots\x12#\n" +
+	"\rrequested_ids\x18\x03 \x03(\x06R\frequestedIds\"\"\n" +
 	"\fGetSnapshots\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xaf\x01\n" +
 	"\x0eUpdateSnapshot\x12,\n" +

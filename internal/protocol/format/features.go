@@ -38,6 +38,9 @@ const RangeCopyFences Feature = 5
 // ReplicaChecks adds the log entry at which replicas compute their digests.
 const ReplicaChecks Feature = 4
 
+// RequestedIDs keeps the IDs of the latest creations in the catalogs of feeds and named snapshots.
+const RequestedIDs Feature = 5
+
 // SplitOffRows keeps a replica that has missed a split until the new partitions have answered a
 // peerpb.RangeQuery, and lets an unsafe recovery give them its rows.
 const SplitOffRows Feature = 4

@@ -44,6 +44,7 @@ func validateSyncFeeds(c requestCheck, request *api.Request) error {
 	c.checkKnownFields(sync)
 	c.checkKnownFields(sync.Catalog)
 	c.checkCount("feeds", len(sync.Catalog.Feeds), api.MaxFeedCount)
+	c.checkCount("requested IDs", len(sync.Catalog.RequestedIds), 0)
 	for _, feed := range sync.Catalog.Feeds {
 		c.checkFeed(feed)
 	}

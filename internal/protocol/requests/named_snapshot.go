@@ -43,6 +43,7 @@ func validateSyncSnapshots(c requestCheck, request *api.Request) error {
 	}
 	c.checkKnownFields(catalog)
 	c.checkCount("named snapshots", len(catalog.Snapshots), api.MaxNamedSnapshotCount)
+	c.checkCount("requested IDs", len(catalog.RequestedIds), 0)
 	for _, snapshot := range catalog.Snapshots {
 		c.checkNamedSnapshot(snapshot)
 	}

@@ -24,15 +24,22 @@ func (s *Service) handleGetFeeds(call service.Call, name string) {
 
 func (s *Service) handleUpdateFeed(call service.Call, update *api.UpdateFeed) {
 	catalog := proto.CloneOf(cmp.Or(s.proposedCatalog, s.leader.Partition.State.FeedCatalog, &api.FeedCatalog{}))
-	if updateCatalog(catalog, update); len(catalog.Feeds) > api.MaxFeedCount {
-		call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the cluster has reached its limit of %d feeds", api.MaxFeedCount))
-		return
+	added, isFull := update.GetAdd(), len(catalog.Feeds) >= api.MaxFeedCount
+	if added == nil || service.RecordRequestedID(s.Cluster, &catalog.RequestedIds, added.Id) && !isFull {
+		updateCatalog(catalog, update)
 	}
 	// With the wall time, the version also exceeds those that an unsafe recovery has lost.
 	catalog.Version = max(catalog.Version+1, s.leader.GetClampedTime())
 	s.proposedCatalog = catalog
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_FeedCatalog{FeedCatalog: catalog}}, func(storage.Effects) {
-		call.Respond(&api.Response{FeedCatalog: catalog})
+		switch {
+		case added == nil || catalog.FindByName(added.Name) != nil:
+			call.Respond(&api.Response{FeedCatalog: &api.FeedCatalog{Version: catalog.Version, Feeds: catalog.Feeds}})
+		case isFull:
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the cluster has reached its limit of %d feeds", api.MaxFeedCount))
+		default:
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "feed %q was deleted or refused during its creation", added.Name))
+		}
 	})
 }
 

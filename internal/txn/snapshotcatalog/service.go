@@ -3,7 +3,8 @@
 // A client adds a snapshot, sends the catalog to all user partitions, and activates the snapshot once each has
 // reported its pin. To delete one, it marks the entry, sends the catalog again, and only then removes the entry, so
 // that the catalog lists every snapshot that still takes space. Each partition remembers the catalog's version, so a
-// delayed request neither revives a pin nor drops a later one. Package snapshot describes the pins.
+// delayed request neither revives a pin nor drops a later one. The catalog remembers the IDs of its latest
+// creations, so a delayed one revives no entry. Package snapshot describes the pins.
 package snapshotcatalog
 
 import (
@@ -60,15 +61,22 @@ func (s *Service) handleGet(call service.Call, name string) {
 func (s *Service) handleUpdate(call service.Call, update *api.UpdateSnapshot) {
 	catalog := proto.CloneOf(cmp.Or(s.proposed, s.leader.Partition.State.SnapshotCatalog, &api.SnapshotCatalog{}))
 	wallTime := s.leader.GetClampedTime()
-	if updateCatalog(catalog, update, wallTime); len(catalog.Snapshots) > api.MaxNamedSnapshotCount {
-		s.leader.RespondAsLeader(call, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the cluster has reached its limit of %d named snapshots", api.MaxNamedSnapshotCount))
-		return
+	added, isFull := update.GetAdd(), len(catalog.Snapshots) >= api.MaxNamedSnapshotCount
+	if added == nil || service.RecordRequestedID(s.cluster, &catalog.RequestedIds, added.Id) && !isFull {
+		updateCatalog(catalog, update, wallTime)
 	}
 	// With the wall time, the version also exceeds those that an unsafe recovery has lost.
 	catalog.Version = max(catalog.Version+1, wallTime)
 	s.proposed = catalog
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_SnapshotCatalog{SnapshotCatalog: catalog}}, func(storage.Effects) {
-		call.Respond(&api.Response{SnapshotCatalog: catalog})
+		switch {
+		case added == nil || catalog.FindByName(added.Name) != nil:
+			call.Respond(&api.Response{SnapshotCatalog: &api.SnapshotCatalog{Version: catalog.Version, Snapshots: catalog.Snapshots}})
+		case isFull:
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the cluster has reached its limit of %d named snapshots", api.MaxNamedSnapshotCount))
+		default:
+			call.Respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "snapshot %q was deleted or refused during its creation", added.Name))
+		}
 	})
 }
 
