@@ -87,9 +87,9 @@ type releaseBatch struct {
 	releases []Release
 	// key is that in Releaser.openBatches.
 	key spanKey
-	// After an unanswered round, the next waits until retryTime or a term above unansweredTerm.
+	// After an unanswered round, the next waits until retryTime or a leader that unansweredRoute lacks.
 	backoff, retryTime time.Duration
-	unansweredTerm     uint64
+	unansweredRoute    *api.Route
 }
 
 // NewReleaser returns an idle Releaser.
@@ -193,7 +193,7 @@ func (r *Releaser) takeBatches(now, maxStartTime time.Duration) (batches []*rele
 	r.queue = slices.DeleteFunc(r.queue, func(batch *releaseBatch) bool {
 		r.pendingCount -= batch.removeExpired(now)
 		if len(batch.releases) > 0 {
-			isBackingOff := batch.retryTime > maxStartTime && r.cluster.Router.GetRoute(batch.span.Id).Term <= batch.unansweredTerm
+			isBackingOff := batch.retryTime > maxStartTime && !hasNewLeader(r.cluster.Router.GetRoute(batch.span.Id), batch.unansweredRoute)
 			if len(batches) == maxReleaseCalls || isBackingOff || batch.releases[0].startTime > maxStartTime || r.cluster.Router.IsUnavailable(batch.span.Id) {
 				return false
 			}
@@ -205,6 +205,11 @@ func (r *Releaser) takeBatches(now, maxStartTime time.Duration) (batches []*rele
 		return true
 	})
 	return batches
+}
+
+// hasNewLeader also holds if the election of the previous route's term has ended since.
+func hasNewLeader(route, previous *api.Route) bool {
+	return route.Term > previous.GetTerm() || route.LeaderId != 0 && previous.GetLeaderId() == 0
 }
 
 func (b *releaseBatch) removeExpired(now time.Duration) (removedCount int) {
@@ -242,7 +247,7 @@ func (r *Releaser) sendBatches(batches []*releaseBatch, deadline time.Duration) 
 	calls := c.Router.NewBatch()
 	defer calls.Close()
 	for _, batch := range batches {
-		batch.unansweredTerm = c.Router.GetRoute(batch.span.Id).Term
+		batch.unansweredRoute = c.Router.GetRoute(batch.span.Id)
 		calls.Start(&router.Call{Request: batch.newRequest(), Deadline: deadline, Owner: batch})
 	}
 	for !calls.IsEmpty() {
