@@ -23,7 +23,7 @@ func TestFullDiskIsBackloggedWhileCheckpointIsBehind(t *testing.T) {
 	replicaStore.Settings.CheckpointBytes = checkpointRecordCount
 	r := replicaStore.workers[0].replicasByID[1]
 	node.loop.Post(func() {
-		r.election.StartCampaign()
+		r.election.StartCampaign(r.worker.view)
 		r.markDirty()
 	})
 	node.runUntilIdle()

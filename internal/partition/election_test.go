@@ -31,7 +31,7 @@ func startFollower(t *testing.T) (*replica, func(kind pb.MessageType, fromNodeID
 }
 
 func startPlannedCampaign(r *replica) {
-	r.election.StartPlannedCampaign()
+	r.election.StartPlannedCampaign(r.getElectorate())
 	r.processReady()
 }
 

@@ -90,6 +90,7 @@ func (l *testLeader) GetLogBounds() replication.LogBounds {
 }
 func (l *testLeader) SendHeartbeats()                {}
 func (l *testLeader) SetCommitAnnouncements(bool)    {}
+func (l *testLeader) CanCommitInTerm() bool          { return true }
 func (l *testLeader) CancelSplit()                   {}
 func (l *testLeader) CampaignFromTerm(term uint64)   { l.campaignTerm = term }
 func (l *testLeader) Respond(response *api.Response) { l.response = response }
@@ -165,7 +166,7 @@ func TestSealedLeaderCampaignsInsteadOfServingAgain(t *testing.T) {
 	require.Len(t, l.chunks, 1, "chunks of a handoff that skips the copy")
 	sealTime := n.now
 	n.runUntil(t, func() bool { return l.campaignTerm != 0 })
-	require.Equal(t, takeOverTimeout, (n.now - sealTime).Round(10*time.Millisecond))
+	require.Equal(t, n.view[leaderID].Timings.GetResponseTimeout(), (n.now - sealTime).Round(10*time.Millisecond))
 	require.EqualValues(t, testTerm+1, l.campaignTerm)
 	require.True(t, l.switcher.IsSealed())
 }

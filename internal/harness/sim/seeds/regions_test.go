@@ -301,8 +301,8 @@ func TestDelayedSealSeeds(t *testing.T) {
 }
 
 var plantedSealBugs = []plantedBug{
-	{"a campaign before a third of five voters has the seal", "partition/handoff/switcher.go", []replacement{{
-		" && s.isSealInEveryQuorum()",
+	{"a campaign before a third of five voters has the seal", "partition/handoff/seal.go", []replacement{{
+		" || s.hasQuorumWithoutSeal(func(id uint64) bool { return id != attempt.targetID })",
 		"",
 	}}},
 }
