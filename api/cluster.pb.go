@@ -1816,8 +1816,10 @@ type Takeover struct {
 	// Time since the leader began to serve.
 	AgeUs int64 `protobuf:"varint,1,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	// It campaigned because the partition had no healthy leader, and found no handoff.
-	IsFailover    bool         `protobuf:"varint,2,opt,name=is_failover,json=isFailover,proto3" json:"is_failover,omitempty"`
-	Kind          TakeoverKind `protobuf:"varint,3,opt,name=kind,proto3,enum=handoffdb.TakeoverKind" json:"kind,omitempty"`
+	IsFailover bool         `protobuf:"varint,2,opt,name=is_failover,json=isFailover,proto3" json:"is_failover,omitempty"`
+	Kind       TakeoverKind `protobuf:"varint,3,opt,name=kind,proto3,enum=handoffdb.TakeoverKind" json:"kind,omitempty"`
+	// Time since the last failover of the partition, even if planned switches have followed. 0 if unknown.
+	FailoverAgeUs int64 `protobuf:"varint,4,opt,name=failover_age_us,json=failoverAgeUs,proto3" json:"failover_age_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1871,6 +1873,13 @@ func (x *Takeover) GetKind() TakeoverKind {
 		return x.Kind
 	}
 	return TakeoverKind_TAKEOVER_KIND_UNSPECIFIED
+}
+
+func (x *Takeover) GetFailoverAgeUs() int64 {
+	if x != nil {
+		return x.FailoverAgeUs
+	}
+	return 0
 }
 
 // A node's events in one second.
@@ -3037,12 +3046,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12 \n" +
-	"\vunreachable\x18\x03 \x01(\bR\vunreachable\"o\n" +
+	"\vunreachable\x18\x03 \x01(\bR\vunreachable\"\x97\x01\n" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
 	"isFailover\x12+\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x17.handoffdb.TakeoverKindR\x04kind\"\xae\x02\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x17.handoffdb.TakeoverKindR\x04kind\x12&\n" +
+	"\x0ffailover_age_us\x18\x04 \x01(\x03R\rfailoverAgeUs\"\xae\x02\n" +
 	"\x0eActivitySample\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12#\n" +

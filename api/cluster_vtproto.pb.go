@@ -1523,6 +1523,11 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailoverAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAgeUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
 		i--
@@ -3147,6 +3152,9 @@ func (m *Takeover) SizeVT() (n int) {
 	}
 	if m.Kind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.FailoverAgeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAgeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7415,6 +7423,25 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Kind |= TakeoverKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverAgeUs", wireType)
+			}
+			m.FailoverAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverAgeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14093,6 +14120,25 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Kind |= TakeoverKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverAgeUs", wireType)
+			}
+			m.FailoverAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverAgeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

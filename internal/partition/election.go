@@ -31,7 +31,8 @@ func (r *replica) getElectorate() consensus.Electorate {
 }
 
 func (r *replica) campaign() {
-	if !r.shouldCampaign() {
+	// An input of this turn may have brought a leader or a candidate. Its output schedules the next campaign.
+	if r.group.HasLeadershipChange() || !r.shouldCampaign() {
 		r.election.SkipCampaign()
 		return
 	}
@@ -45,10 +46,20 @@ func (r *replica) campaign() {
 			}
 		}
 	} else {
-		r.election.StartCampaign()
+		r.election.StartCampaign(r.worker.view)
 		r.markDirty()
 	}
 	r.scheduleElection()
+}
+
+// shouldIgnorePeer reports whether a replica that does not lead drops message, which is not from a leader.
+// The term of a late response would make it abandon a healthy leader, which could then be deposed.
+func (r *replica) shouldIgnorePeer(message consensus.Message) bool {
+	if r.group.HasLeadershipChange() {
+		// A leader whose append has arrived in this turn is protected too.
+		r.processReady()
+	}
+	return r.isPaused() || r.leader == nil && message.IsResponse() && r.hasHealthyLeader()
 }
 
 // checkCandidate reports whether Raft may see a request for a vote or pre-vote.
@@ -90,7 +101,7 @@ func (r *replica) shouldIgnoreLeader(message consensus.Message) bool {
 	w := r.worker
 	// Appends from a leader with a stalled disk would end every pre-vote early.
 	if r.election.IsCampaigningAgainst(message, w.view) {
-		return r.election.IsAwaitingPreVotes()
+		return r.election.IsAwaitingPreVotes(r.getElectorate())
 	}
 	// A rejection would make the leader offer a snapshot, which the split will make needless.
 	if message.GetKind() == consensus.KindAppend && r.findBlockingAncestor() != nil {
@@ -105,7 +116,7 @@ func (r *replica) shouldIgnoreLeader(message consensus.Message) bool {
 // voters, since it could consume it and exit before its own seal.
 func (r *replica) campaignIfAsked() {
 	if r.election.ConsumeTakeOver() && !r.rejoin.IsBelowFloor(r.log.GetLastPosition()) && !r.worker.replicaStore.isStopping.Load() {
-		r.election.StartPlannedCampaign()
+		r.election.StartPlannedCampaign(r.getElectorate())
 		r.markDirty()
 	}
 }

@@ -32,7 +32,7 @@ func proposeAsSoleVoter(t *testing.T, byteCounts ...int) (appliedCount, maxRecor
 	node := newNodeWithVoters(1)
 	r := node.start(t).workers[0].replicasByID[1]
 	node.loop.Post(func() {
-		r.election.StartCampaign()
+		r.election.StartCampaign(r.worker.view)
 		r.markDirty()
 	})
 	node.runUntilIdle()

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -15,8 +16,10 @@ import (
 
 // leader is a replica's state during one term of leadership.
 type leader struct {
-	replica *replica
-	worker  *worker
+	replica  *replica
+	worker   *worker
+	term     uint64
+	takeover takeover
 	// manager is nil until the term's first entry is applied, and while importing builds
 	// the contexts of a handoff.
 	manager, importing *txn.Manager
@@ -64,7 +67,8 @@ type managerReplica struct {
 
 func newLeader(r *replica) *leader {
 	r.worker.activateReplica(r)
-	l := &leader{replica: r, worker: r.worker, session: 1, consumptionTime: r.worker.loop.Now(), announcesCommit: true}
+	l := &leader{replica: r, worker: r.worker, term: r.log.Term, session: 1, consumptionTime: r.worker.loop.Now(), announcesCommit: true}
+	l.takeover.unservedTerms = slices.Clone(r.unservedTerms)
 	l.proposals, l.caller = r.worker.batcher.NewQueue(r.markDirty), newPartitionCaller(r.worker, r.id, l.sendAfterCopies)
 	l.replicator = replication.NewReplicator(l, r.log, r.worker.sendWindows, r.markDirty)
 	l.switcher = r.worker.switches.NewSwitcher(l, handoff.Replica{
@@ -74,17 +78,6 @@ func newLeader(r *replica) *leader {
 	l.visitFollowers(func(*replication.Follower) {})
 	l.excludedID = membership.FindDepartingVoter(l.replica.descriptor, r.group.ListPendingDescriptors()...)
 	return l
-}
-
-// takeOver starts serving, after the term's first entry has consumed any handoff.
-func (l *leader) takeOver(chunks [][]byte) {
-	l.takeoverTime, l.isFailover = l.worker.loop.Now(), chunks == nil && l.replica.election.IsFailoverTerm()
-	if l.recordTakeover(chunks != nil); chunks == nil {
-		l.replica.closeStandby()
-	}
-	l.worker.permits.RecordTakeover(l.takeoverKind == api.TakeoverKind_TAKEOVER_KIND_UNPLANNED)
-	l.proposeHistoryPoint()
-	l.startManager(chunks)
 }
 
 func (l *leader) startManager(chunks [][]byte) {
@@ -104,6 +97,7 @@ func (l *leader) continueImport(manager *txn.Manager, chunks [][]byte) {
 		return
 	}
 	l.manager, l.importing = manager, nil
+	l.takeover, l.replica.consumed = takeover{hasServed: true}, nil
 	l.switcher.SetTransactions(manager)
 	l.manager.Start(&managerReplica{l, &l.caller, clusterView{l.worker.directory}}, chunks)
 	// The replica may have become idle while its own log was the last to sync.
@@ -131,7 +125,9 @@ func (r *replica) closeLeader() {
 	if l == nil {
 		return
 	}
-	r.leader = nil
+	if r.leader = nil; !l.takeover.hasServed {
+		r.recordUnservedTerm(l.term)
+	}
 	l.closeManager()
 	l.closeSplitStandby()
 	l.session = 0
@@ -220,6 +216,9 @@ func (l *leader) GetBacklog() txn.Backlog {
 
 // endTurn runs after all of Raft's output has been carried out.
 func (l *leader) endTurn() {
+	if l.takeover.isPending {
+		l.takeOver()
+	}
 	l.endReplicationTurn()
 	l.releaseHeldOutput()
 	l.switcher.AdvanceSwitch()
@@ -234,6 +233,10 @@ func (l *leader) tick() (isBusy bool) {
 		return true
 	}
 	isBusy = l.tickReplication()
+	if l.takeover.isPending {
+		l.takeover.tickCount++
+		l.replica.markDirty()
+	}
 	if l.switcher.IsActive() || l.split != nil {
 		l.switcher.Tick()
 		l.replica.markDirty()

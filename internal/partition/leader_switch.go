@@ -18,6 +18,7 @@ func (w *worker) newSwitchScheduler() *handoff.Scheduler {
 func (l *leader) GetLeaderStatus() handoff.LeaderStatus {
 	return handoff.LeaderStatus{
 		Partition: l.replica.descriptor, LastProposedIndex: l.getLastProposedIndex(), IsServing: l.isServing(), IsChangingMembership: l.isChangingMembership,
+		FailoverAge: l.replica.election.GetFailoverAge(),
 	}
 }
 
@@ -64,6 +65,6 @@ func (l *leader) forceElection() { l.CampaignFromTerm(l.replica.log.Term + 1) }
 
 // CampaignFromTerm steps down and campaigns. term must exceed the current one.
 func (l *leader) CampaignFromTerm(term uint64) {
-	l.replica.election.StepDownAndCampaign(term)
+	l.replica.election.StepDownAndCampaign(term, l.replica.getElectorate())
 	l.replica.markDirty()
 }

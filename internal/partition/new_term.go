@@ -17,30 +17,31 @@ func (l *leader) excludeFollower(nodeID uint64) {
 	}
 }
 
-// canCommitInTerm reports whether a majority is reachable and needs no new term.
-func (l *leader) canCommitInTerm() bool {
+// CanCommitInTerm reports whether a majority is reachable and needs no new term.
+func (l *leader) CanCommitInTerm() bool {
 	return l.replica.descriptor.HasQuorum(func(id uint64) bool {
 		return l.worker.view[id].IsReachable && id != l.excludedID && !slices.Contains(l.termWaiterIDs, id)
 	})
 }
 
-// isConsumingHandoff reports whether a new term would lose the open transactions, which
+// isConsumingHandoff reports whether a new term may lose the open transactions, which
 // this leader will soon serve. The log then has the entry that consumes their handoff.
 func (l *leader) isConsumingHandoff() bool {
 	isUnapplied := l.manager == nil || l.split != nil && l.split.isProposed
-	return l.importing != nil || isUnapplied && l.worker.loop.Now() < l.consumptionTime+maxTermDelay && l.canCommitInTerm()
+	isCommitted := l.manager == nil && l.replica.log.GetTerm(l.replica.log.Commit) == l.term
+	return l.importing != nil || isCommitted || isUnapplied && l.worker.loop.Now() < l.consumptionTime+maxTermDelay && l.CanCommitInTerm()
 }
 
 // startTermAfter hands the transactions off to this node's own leadership after term, which
 // must exceed the current one. It may do nothing yet, so the follower that needs the term
 // must repeat its message.
 func (l *leader) startTermAfter(term uint64) {
-	s, canCommit := &l.switcher, l.canCommitInTerm()
+	s, canCommit := &l.switcher, l.CanCommitInTerm()
 	switch {
 	case l.isConsumingHandoff():
 	case canCommit && s.IsTransferring() && s.HasStartedHandoff() && !slices.ContainsFunc(l.termWaiterIDs, s.IsTarget):
 		// The switch ends with a new term too.
-	case l.manager == nil || s.IsSealed():
+	case l.manager == nil || s.IsSealed() && s.IsTransferring():
 		if l.replica.processReady(); l.session != 0 {
 			l.CampaignFromTerm(term)
 		}

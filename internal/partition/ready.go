@@ -50,8 +50,13 @@ func (r *replica) handleDecodedMessage(fromNodeID uint64, message consensus.Mess
 		return
 	}
 	r.rejoin.ObserveSender(fromNodeID, envelope.Marked)
-	if r.leader != nil && r.leader.interceptNewerTerm(message) {
+	if r.leader == nil && !message.IsFromLeader() && r.shouldIgnorePeer(message) {
 		return
+	}
+	if r.leader != nil {
+		if r.leader.addUnservedTerms(envelope.UnservedTerms); r.leader.interceptNewerTerm(message) {
+			return
+		}
 	}
 	switch message.GetKind() {
 	case consensus.KindPreVote, consensus.KindVote:
@@ -205,6 +210,9 @@ func (r *replica) sendRaftMessage(message consensus.Message) {
 			r.leader.getFollower(message.GetTo()).RecordAnnouncement(r.log.ReplicatedIndex)
 		}
 	}
+	if message.IsResponse() {
+		envelope.UnservedTerms = r.unservedTerms
+	}
 	if message.GetKind() == consensus.KindHeartbeatResponse {
 		envelope.Liveness = membership.DescribeLiveness(r.descriptor, r.worker.view)
 	}
@@ -259,7 +267,9 @@ func (r *replica) applyEntry(entry raftlog.Entry) {
 	if isBulkCommand(decoded.Command) {
 		defer r.worker.chargeBulkSince(r.worker.loop.ReadClock())
 	}
-	handoff := r.state.Handoff.GetSealedChunks()
+	if isFirst || r.consumed != nil || len(r.unservedTerms) > 0 {
+		r.updateConsumedHandoff(decoded, isFirst)
+	}
 	effects := r.state.Apply(decoded, r.worker.loop.Now())
 	if effects.Timestamp != 0 {
 		r.commitCount++
@@ -272,7 +282,7 @@ func (r *replica) applyEntry(entry raftlog.Entry) {
 		r.worker.digests.StartCheck(checkID, r.state)
 	}
 	if isOwn && isFirst {
-		r.leader.takeOver(handoff)
+		r.leader.takeOver()
 	} else if isFirst {
 		r.closeStandby()
 	} else if chunk := decoded.Command.GetHandoff(); chunk != nil {

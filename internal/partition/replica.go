@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/partition/prefetch"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
@@ -47,9 +48,13 @@ type replica struct {
 	isCounted bool
 	// standby holds the contexts of an unconsumed handoff. On its target, it has imported all of
 	// the handoff's applied chunks, and on a third voter a prefix of them.
-	standby  *txn.Manager
-	incoming raftsnapshot.Receiver
-	outgoing raftsnapshot.Sender
+	standby *txn.Manager
+	// consumed is a handoff that a later leader may still use, or nil.
+	consumed *handoff.Consumed
+	// unservedTerms are the recent terms that this replica has led, and has left without serving.
+	unservedTerms []uint64
+	incoming      raftsnapshot.Receiver
+	outgoing      raftsnapshot.Sender
 	// rangeCheck is used only while the state has split-off rows.
 	rangeCheck rangeCheck
 	// recentChildIDs are the partitions that were split off within api.IdleTimeout.

@@ -35,7 +35,7 @@ func (r *replica) getStatus() *api.ReplicaStatus {
 		status.State, status.OpenTransactions = api.ReplicaState_REPLICA_STATE_LEADER, uint64(r.leader.manager.GetOpenCount())
 		status.Detail = cmp.Or(status.Detail, r.rejoin.DescribeBlockedGrowth())
 		status.FollowerLags = r.leader.listFollowerLags()
-		status.Takeover = &api.Takeover{AgeUs: (r.worker.loop.Now() - r.leader.takeoverTime).Microseconds(), IsFailover: r.leader.isFailover, Kind: r.leader.takeoverKind}
+		status.Takeover = r.leader.describeTakeover()
 		status.CommitBlocker, status.WriteRefusal = r.leader.describeCommitBlocker(), r.leader.describeWriteRefusal()
 		status.NamedSnapshots = r.state.State.SnapshotCatalog.GetSnapshots()
 	case r.leader != nil && r.leader.switcher.IsActive():

@@ -73,7 +73,7 @@ type Detector struct {
 // in further fields.
 func NewDetector(nodeID, incarnation uint64, deadTimeout time.Duration, send func(uint64, *peerpb.Ping)) *Detector {
 	return &Detector{
-		Self:   Peer{Incarnation: incarnation, IsReachable: true},
+		Self:   Peer{Incarnation: incarnation, IsReachable: true, Timings: &Timings{}},
 		nodeID: nodeID, deadTimeout: deadTimeout, send: send, peers: make(map[uint64]*peerState),
 	}
 }
@@ -118,6 +118,7 @@ func (d *Detector) Tick(progress Progress, now time.Duration) {
 		}
 	}
 	d.judgeSelf(progress, now)
+	d.publishTimings()
 	d.PingPeers(now)
 }
 

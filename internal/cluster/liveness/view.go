@@ -25,6 +25,8 @@ type Peer struct {
 	// higher rank move to the peer. Package preference sets both.
 	LeaderRank      int
 	AttractsLeaders bool
+	// Timings is set only in a node's own entry.
+	Timings *Timings
 }
 
 // IsProcessConnected reports whether the peer's process with incarnation can still send messages, however late.

@@ -124,21 +124,29 @@ func (t *abortTracer) buildRecord(ctx context.Context, aborted *client.AbortedEr
 		TransactionID: aborted.TransactionID.String(), Cause: aborted.Cause.Error(),
 	}
 	for _, key := range keys {
-		route, err := t.harness.admin.LocateKey(ctx, key)
-		evidence := PartitionEvidence{PartitionID: route.GetPartition().GetId(), LeaderID: route.GetLeaderId(), Term: route.GetTerm(), Takeover: takeoverUnknown}
-		if slices.ContainsFunc(record.Partitions, func(other PartitionEvidence) bool { return other.PartitionID == evidence.PartitionID }) {
-			continue
+		evidence := t.fetchEvidence(ctx, key, attempt)
+		if evidence.Error != "" {
+			// The leader may have handed on between the two requests.
+			evidence = t.fetchEvidence(ctx, key, attempt)
 		}
-		if err == nil {
-			evidence.Takeover, err = t.fetchTakeover(ctx, route, attempt)
+		if !slices.ContainsFunc(record.Partitions, func(other PartitionEvidence) bool { return other.PartitionID == evidence.PartitionID }) {
+			record.Partitions = append(record.Partitions, evidence)
 		}
-		if err != nil {
-			evidence.Error = err.Error()
-		}
-		record.Partitions = append(record.Partitions, evidence)
 	}
 	record.Attribution = attributeAbort(aborted.Cause, record.Partitions)
 	return record
+}
+
+func (t *abortTracer) fetchEvidence(ctx context.Context, key []byte, attempt period) PartitionEvidence {
+	route, err := t.harness.admin.LocateKey(ctx, key)
+	evidence := PartitionEvidence{PartitionID: route.GetPartition().GetId(), LeaderID: route.GetLeaderId(), Term: route.GetTerm(), Takeover: takeoverUnknown}
+	if err == nil {
+		evidence.Takeover, err = t.fetchTakeover(ctx, route, attempt)
+	}
+	if err != nil {
+		evidence.Error = err.Error()
+	}
+	return evidence
 }
 
 // fetchTakeover asks the leader of route how its term began.
@@ -159,6 +167,11 @@ func (t *abortTracer) fetchTakeover(ctx context.Context, route *api.Route, attem
 // classifyTakeover relates a takeover to an attempt. The node measured its age at
 // some time during query, so no clocks need to agree.
 func classifyTakeover(takeover *api.Takeover, query, attempt period) string {
+	// The winner of a failover hands on at once if it is degraded or drained.
+	if takeover.Kind == api.TakeoverKind_TAKEOVER_KIND_PLANNED && takeover.FailoverAgeUs > 0 &&
+		classifyTakeover(&api.Takeover{AgeUs: takeover.FailoverAgeUs, IsFailover: true}, query, attempt) == takeoverFailover {
+		return takeoverFailover
+	}
 	age := time.Duration(takeover.AgeUs) * time.Microsecond
 	earliestTime, latestTime := query.startTime.Add(-age), query.endTime.Add(-age)
 	switch {

@@ -12,9 +12,20 @@ type plannedElection struct {
 	deadline    time.Duration
 }
 
-// expectLeader protects the election of candidateID for voteDelay, or until a leader is known.
-func (e *Election) expectLeader(candidateID uint64) {
-	e.planned = plannedElection{candidateID, e.scheduler.Loop.Now() + voteDelay}
+// expectLeader protects the election of candidateID until a leader is known. The timeout covers any
+// pause that the failure detector tolerates.
+func (e *Election) expectLeader(candidateID uint64, electorate Electorate) {
+	timeout := electorate.View[e.group.nodeID].Timings.GetResponseTimeout(electorate.Partition.Voters...)
+	e.planned = plannedElection{candidateID, e.scheduler.Loop.Now() + timeout}
+}
+
+// getProtectedDuration returns how much longer a planned election is protected, which is 0 once its
+// candidate is suspected.
+func (e *Election) getProtectedDuration(view liveness.View) time.Duration {
+	if !view[e.planned.candidateID].IsHealthy() {
+		return 0
+	}
+	return max(e.planned.deadline-e.scheduler.Loop.Now(), 0)
 }
 
 // InterceptDisruptiveCandidate reports whether to drop a request for a vote or pre-vote, because
@@ -22,7 +33,7 @@ func (e *Election) expectLeader(candidateID uint64) {
 // node has stepped down, its own campaign gets through.
 func (e *Election) InterceptDisruptiveCandidate(request Message, view liveness.View, servingID uint64) (isDropped bool) {
 	protectedID := servingID
-	if e.scheduler.Loop.Now() < e.planned.deadline && view[e.planned.candidateID].IsHealthy() {
+	if e.getProtectedDuration(view) > 0 {
 		protectedID = e.planned.candidateID
 	}
 	if protectedID == 0 || protectedID == request.GetFrom() || request.IsTransferVote() && request.GetTerm() >= e.group.log.Term {
@@ -47,7 +58,7 @@ func (e *Election) TakeDeferredPreVote(electorate Electorate) (request Message, 
 func (e *Election) ObserveCandidate(request Message, electorate Electorate) (shouldCampaign bool) {
 	g := e.group
 	if request.GetTerm() > g.log.Term && (request.IsTransferVote() || request.GetFrom() == g.leaderID) {
-		e.expectLeader(request.GetFrom())
+		e.expectLeader(request.GetFrom(), electorate)
 	}
 	isOlder := request.GetCandidatePosition().IsOlderThan(g.log.GetLastPosition())
 	return e.failureCount == 0 && isOlder && !electorate.View[g.nodeID].IsDraining || e.shouldEndSplitVote(request, electorate)
@@ -73,6 +84,6 @@ func (e *Election) IsCampaigningAgainst(message Message, view liveness.View) boo
 }
 
 // IsAwaitingPreVotes reports whether the answers to the last campaign may still be in transit.
-func (e *Election) IsAwaitingPreVotes() bool {
-	return e.scheduler.Loop.Now()-e.campaignTime < rankDelay
+func (e *Election) IsAwaitingPreVotes(electorate Electorate) bool {
+	return e.scheduler.Loop.Now()-e.campaignTime < rankDelay+electorate.getRoundTrip(e.group.nodeID)
 }

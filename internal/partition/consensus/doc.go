@@ -23,9 +23,9 @@
 // pre-vote.
 //
 // The nodes' views differ whenever a node returns, so a voter may campaign against a leader
-// that works. That would lose its transactions, even if it has not served yet: the first entry of
-// a term consumes the handoff. A voter therefore ignores other candidates while its own leader is
-// healthy, and for up to 200 ms while the healthy target of a switch is being elected. If it then
+// that works, which would lose its transactions. A voter therefore ignores other candidates and late
+// responses while its own leader is healthy. It also protects the election of a switch's healthy
+// target, for two round trips and the longest pause that the failure detector tolerates. If it then
 // suspects the leader too, it answers the last pre-vote that it ignored, unless it ranks first.
 // Votes travel on the connection of the pings, so a node wins only if its pings get through.
 // These rules only drop messages and start terms, so Raft's safety does not depend on them. See

@@ -19,7 +19,7 @@ const (
 	// firstRankDelay replaces it in a partition's first election, when the voters
 	// become ready at different times, so that leaders start evenly spread.
 	firstRankDelay = 400 * time.Millisecond
-	// voteDelay is the time given to a healthy candidate that has this replica's vote.
+	// voteDelay, plus two round trips, is the time given to a healthy candidate that has this replica's vote.
 	voteDelay = 200 * time.Millisecond
 	// stalledLeaderDelay lets a leader with a stalled disk hand off by itself.
 	stalledLeaderDelay = 150 * time.Millisecond
@@ -52,6 +52,11 @@ type Electorate struct {
 	LaggingIDs []uint64
 }
 
+// getRoundTrip returns the longest round trip from selfID to a reachable voter.
+func (e Electorate) getRoundTrip(selfID uint64) time.Duration {
+	return e.View[selfID].Timings.GetRoundTrip(e.Partition.Voters...)
+}
+
 // Election schedules the campaigns of a Group, and protects its leader from those of others.
 type Election struct {
 	group     *Group
@@ -65,7 +70,12 @@ type Election struct {
 	isPreferred bool
 	// failoverTerm is the term sought by the last campaign for lack of a healthy leader.
 	failoverTerm uint64
-	planned      plannedElection
+	// failoverTime is that of the partition's last known failover, if hasFailover.
+	failoverTime time.Duration
+	hasFailover  bool
+	// leaderID is the last known leader, and previousLeaderID the one before it.
+	leaderID, previousLeaderID uint64
+	planned                    plannedElection
 	// deferredPreVote is the last one that came while the leader seemed healthy, or zero.
 	deferredPreVote Message
 	// takeOver is a request to campaign that awaits its entries, or nil.
@@ -86,6 +96,21 @@ func (e *Election) RankLast() { e.failureCount = 2 }
 // IsFailoverTerm reports whether the replica has sought the current term for lack of a healthy leader.
 func (e *Election) IsFailoverTerm() bool { return e.failoverTerm == e.group.log.Term }
 
+// RecordFailover records that the replica takes over now, after a failover.
+func (e *Election) RecordFailover() { e.failoverTime, e.hasFailover = e.scheduler.Loop.Now(), true }
+
+// GetFailoverAge returns the time since the last failover that this replica has won, or that a leader has
+// passed on with its handoff. It is 0 without any.
+func (e *Election) GetFailoverAge() time.Duration {
+	if !e.hasFailover {
+		return 0
+	}
+	return max(e.scheduler.Loop.Now()-e.failoverTime, 1)
+}
+
+// GetPreviousLeaderID returns the leader that the replica knew before the current one, or 0.
+func (e *Election) GetPreviousLeaderID() uint64 { return e.previousLeaderID }
+
 // HandleLeadershipChange follows an Output with IsLeadershipChanged. The caller must then call
 // ScheduleCampaign or CancelCampaign.
 func (e *Election) HandleLeadershipChange(isNewTerm bool) {
@@ -93,7 +118,7 @@ func (e *Election) HandleLeadershipChange(isNewTerm bool) {
 		e.deadline = 0
 	}
 	if e.group.leaderID != 0 {
-		e.planned = plannedElection{}
+		e.planned, e.leaderID, e.previousLeaderID = plannedElection{}, e.group.leaderID, e.leaderID
 	}
 }
 
@@ -146,7 +171,7 @@ func (e *Election) drawDelay(electorate Electorate) time.Duration {
 	shift := min(e.failureCount, maxBackoffShift)
 	switch {
 	case isElecting:
-		delay += voteDelay << (shift * 2 / 3)
+		delay += max(voteDelay<<(shift*2/3)+2*electorate.getRoundTrip(self), e.getProtectedDuration(view))
 		if view.NeedsDegradedNode(electorate.Partition) {
 			delay += slowVoteDelay
 		}
@@ -186,15 +211,19 @@ func (e *Election) FailCampaign() {
 }
 
 // StartCampaign asks for pre-votes. It counts as failed until a leader is known.
-func (e *Election) StartCampaign() {
+func (e *Election) StartCampaign(view liveness.View) {
 	e.FailCampaign()
-	e.campaignTime, e.failoverTerm = e.scheduler.Loop.Now(), e.group.log.Term+1
+	e.campaignTime = e.scheduler.Loop.Now()
+	// A planned election that has only timed out is no failover.
+	if !view[e.planned.candidateID].IsHealthy() {
+		e.failoverTerm = e.group.log.Term + 1
+	}
 	e.requestPreVotes()
 }
 
 // StepDownAndCampaign makes a leader seek the term after term, which must exceed its own.
-func (e *Election) StepDownAndCampaign(term uint64) {
-	e.expectLeader(e.group.nodeID)
+func (e *Election) StepDownAndCampaign(term uint64, electorate Electorate) {
+	e.expectLeader(e.group.nodeID, electorate)
 	if term > e.group.current.term {
 		e.group.becomeFollower(term, 0)
 	}
@@ -207,7 +236,11 @@ func (e *Election) requestPreVotes() {
 }
 
 // RequestTakeOver records that the leader has chosen this replica as its successor.
-func (e *Election) RequestTakeOver(request *peerpb.TakeOver) { e.takeOver = request }
+func (e *Election) RequestTakeOver(request *peerpb.TakeOver) {
+	if e.takeOver = request; request.FailoverAge > 0 {
+		e.failoverTime, e.hasFailover = e.scheduler.Loop.Now()-time.Duration(request.FailoverAge), true
+	}
+}
 
 // ConsumeTakeOver reports, once, that the whole handoff of a current request has arrived.
 func (e *Election) ConsumeTakeOver() (isDue bool) {
@@ -220,9 +253,9 @@ func (e *Election) ConsumeTakeOver() (isDue bool) {
 }
 
 // StartPlannedCampaign asks for votes at once, after ConsumeTakeOver.
-func (e *Election) StartPlannedCampaign() {
+func (e *Election) StartPlannedCampaign(electorate Electorate) {
 	g := e.group
 	e.failoverTerm = 0
-	e.expectLeader(g.nodeID)
+	e.expectLeader(g.nodeID, electorate)
 	g.requestVotes(g.log.Term)
 }

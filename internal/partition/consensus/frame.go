@@ -50,7 +50,7 @@ func FitsInFrame(message *Message, envelope *peerpb.RaftMessage) bool {
 		}
 	}
 	return isFrameKind(message.kind) && !message.isRejection && len(envelope.Progress) <= maxRecordProgressCount &&
-		envelope.History == nil && envelope.Liveness == nil && len(envelope.LaggingVoters) == 0
+		envelope.History == nil && envelope.Liveness == nil && len(envelope.LaggingVoters) == 0 && len(envelope.UnservedTerms) == 0
 }
 
 func isFrameKind(kind Kind) bool {

@@ -81,11 +81,16 @@ func (g *Group) getApplyLimit() uint64 {
 // HasOutput reports whether TakeOutput may have anything to return.
 func (g *Group) HasOutput() bool { return g.output != nil || g.takenIndex < g.getApplyLimit() }
 
+// HasLeadershipChange reports whether the next TakeOutput changes the role, the leader or the term.
+func (g *Group) HasLeadershipChange() bool {
+	return g.current.term != g.log.Term || g.current.role != g.role || g.current.leaderID != g.leaderID
+}
+
 // TakeOutput updates the role, the leader and the log's hard state, and returns what remains to be done.
 func (g *Group) TakeOutput() *Output {
 	output, current := g.getOutput(), &g.current
 	output.IsNewTerm = current.term != g.log.Term
-	output.IsLeadershipChanged = output.IsNewTerm || current.role != g.role || current.leaderID != g.leaderID
+	output.IsLeadershipChanged = g.HasLeadershipChange()
 	output.NeedsRecord = output.IsNewTerm || current.vote != g.log.Vote || len(output.NewEntries) > 0
 	if output.NeedsRecord && !output.HasSnapshot {
 		output.term, output.lastIndex = current.term, g.getLastIndex()

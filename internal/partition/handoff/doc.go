@@ -27,8 +27,10 @@
 //   - A transaction is in the handoff or has a record before it in the log, never both.
 //   - A handoff is valid only if sealed, and the first entry of any later term consumes it.
 //     Otherwise a later failover could revive a context whose locks were given away.
+//   - A later leader uses a [Consumed] handoff only if the leader of each term since the seal has
+//     reported that it stepped down without serving. It awaits those reports from healthy voters.
 //   - A leader that has proposed the seal never serves in that term again. If the target fails,
-//     the leader forces an election, and the winner consumes the handoff.
+//     the leader forces an election once no quorum lacks the seal, and the winner consumes the handoff.
 //
 // # The copy
 //

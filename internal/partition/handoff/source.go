@@ -19,6 +19,8 @@ type Source interface {
 	SendHeartbeats()
 	// SetCommitAnnouncements selects whether followers get the commit index at once.
 	SetCommitAnnouncements(isEnabled bool)
+	// CanCommitInTerm reports whether a majority is reachable and needs no new term.
+	CanCommitInTerm() bool
 	// CampaignFromTerm steps down to term, which exceeds the current one, and campaigns.
 	CampaignFromTerm(term uint64)
 	// CancelSplit refuses a split that is not proposed yet, and calls Switcher.CancelHandoff.
@@ -31,6 +33,8 @@ type LeaderStatus struct {
 	// LastProposedIndex includes the proposals that are not in the log yet.
 	LastProposedIndex               uint64
 	IsServing, IsChangingMembership bool
+	// FailoverAge is the time since the partition's last known failover, or 0.
+	FailoverAge time.Duration
 }
 
 // Replica holds the parts of a replica that a Switcher observes or wakes.

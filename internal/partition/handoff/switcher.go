@@ -5,27 +5,20 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
-	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 const (
-	// MaxDrainWindow bounds Config.DrainWindow, so that a commit takes at most a second
-	// even if its switch also reaches takeOverTimeout.
+	// MaxDrainWindow bounds Config.DrainWindow, so that a commit takes about a second
+	// if the target of its switch then fails to campaign.
 	MaxDrainWindow = 500 * time.Millisecond
 	// catchUpTimeout is how long a switch waits for its target, while serving.
 	catchUpTimeout = 3 * time.Second
 	// maxTargetLag is the time within which the target must acknowledge the log's
 	// end, since the partition pauses for about that long.
 	maxTargetLag = 100 * time.Millisecond
-	// takeOverTimeout is how long a sealed leader waits for the target's campaign
-	// before it forces an election. takeOverBytesPerSecond extends it by the log
-	// that the target has yet to receive.
-	takeOverTimeout        = 400 * time.Millisecond
-	takeOverBytesPerSecond = 20 << 20
 )
 
 type switchPhase int
@@ -87,7 +80,9 @@ type switchAttempt struct {
 	phaseTime time.Duration
 	// calls are the TransferLeader requests. They succeed on the new leader.
 	calls []Call
-	copy  handoffCopy
+	// isEvacuation is set if the switch has started only because this node gives up its leaders.
+	isEvacuation bool
+	copy         handoffCopy
 
 	// The target must reach probeIndex, and answer more than probeResponseCount
 	// times, soon after probeTime.
@@ -95,6 +90,8 @@ type switchAttempt struct {
 	probeResponseCount int
 	probeTime          time.Duration
 	isAnnounced        bool
+	// sealedTickCount is the number of ticks in phaseSealed.
+	sealedTickCount int
 }
 
 // SetTransactions takes the transactions that the leader begins to serve, or nil once they are closed.
@@ -168,7 +165,7 @@ func (s *Switcher) RequestSwitch(c Call, targetID uint64) {
 		refuseCall(c, "partition %d is switching to node %d", partition.Id, s.attempt.targetID)
 	default:
 		s.StartSwitch(targetID)
-		s.attempt.calls = append(s.attempt.calls, c)
+		s.attempt.calls, s.attempt.isEvacuation = append(s.attempt.calls, c), false
 	}
 }
 
@@ -178,7 +175,11 @@ func (s *Switcher) SwitchIfDraining() (isPending bool) {
 	if s.scheduler.view[s.config.NodeID].IsPreferredLeader() {
 		return s.switchToPreferredRegion()
 	}
-	s.SwitchToOtherVoter()
+	if !s.isChangingTerm() {
+		if s.SwitchToOtherVoter(); s.IsTransferring() {
+			s.attempt.isEvacuation = true
+		}
+	}
 	return true
 }
 
@@ -214,6 +215,8 @@ func (s *Switcher) SwitchToOwnTerm(term uint64, canCommit bool) {
 		s.attempt = &switchAttempt{purpose: purposeNewTerm, targetID: s.config.NodeID}
 	}
 	switch s.attempt.term = max(s.attempt.term, term); {
+	case s.IsSealed():
+		s.replica.Wake()
 	case !canCommit || !isServing:
 		s.sealHandoff()
 	case s.isInPhase(phaseCatchingUp):
@@ -273,11 +276,7 @@ func (s *Switcher) AdvanceSwitch() {
 			s.sealHandoff()
 		}
 	} else if attempt.phase == phaseSealed && s.source.GetLeaderStatus().LastProposedIndex == s.replica.Log.GetLastIndex() {
-		if attempt.purpose == purposeNewTerm {
-			s.source.CampaignFromTerm(attempt.term)
-		} else {
-			s.announceSeal()
-		}
+		s.advanceSeal()
 	}
 }
 
@@ -286,6 +285,9 @@ func (s *Switcher) advanceCatchUp(isTargetReady bool) {
 	now := s.config.Loop.Now()
 	isCurrent := target.GetResponseCount() > attempt.probeResponseCount && target.GetMatchIndex() >= attempt.probeIndex
 	switch {
+	case attempt.isEvacuation && s.scheduler.view[s.config.NodeID].IsPreferredLeader():
+		// After a stall of several nodes, the first to recover would otherwise get all their leaders.
+		s.abandonSwitch()
 	case now-attempt.phaseTime > catchUpTimeout:
 		s.abandonSwitch()
 	case !isCurrent || !isTargetReady || s.source.GetLeaderStatus().IsChangingMembership:
@@ -353,33 +355,12 @@ func (s *Switcher) proposeChunk(chunk *logpb.HandoffChunk) {
 	s.source.ProposeHandoff(chunk)
 }
 
-// announceSeal sends TakeOver right behind the handoff's entries, so the target
-// makes them and its own vote durable with one sync.
-func (s *Switcher) announceSeal() {
-	attempt := s.attempt
-	timeout := takeOverTimeout + time.Duration(s.replica.Log.GetBytesAfter(s.getFollower(attempt.targetID).GetMatchIndex()))*time.Second/takeOverBytesPerSecond
-	if s.config.Loop.Now()-attempt.phaseTime > timeout || !s.scheduler.view[attempt.targetID].IsReachable {
-		s.config.Metrics.Increment(metrics.SwitchesTimedOut)
-		s.source.CampaignFromTerm(s.replica.Log.Term + 1)
-	} else if !attempt.isAnnounced && s.isSealInEveryQuorum() {
-		attempt.isAnnounced = true
-		request := &peerpb.TakeOver{Term: s.replica.Log.Term, SealIndex: s.replica.Log.GetLastIndex()}
-		s.config.Send(attempt.targetID, env.ClassData, &peerpb.PeerMessage{PartitionId: s.getDescriptor().Id, Body: &peerpb.PeerMessage_TakeOver{TakeOver: request}})
-	}
-}
-
-// isSealInEveryQuorum reports whether no election can lose the handoff. The leader and the target suffice for
-// that among three or four voters. Among five, the target's campaign would make the others refuse the entries.
-func (s *Switcher) isSealInEveryQuorum() bool {
-	return !s.getDescriptor().HasQuorum(func(id uint64) bool {
-		return id != s.config.NodeID && id != s.attempt.targetID && s.getFollower(id).GetMatchIndex() < s.replica.Log.GetLastIndex()
-	})
-}
-
 // Tick repeats a lost TakeOver and checks the copy. AdvanceSwitch must follow.
 func (s *Switcher) Tick() {
 	if s.attempt != nil {
-		s.attempt.isAnnounced = false
+		if s.attempt.isAnnounced = false; s.IsSealed() {
+			s.attempt.sealedTickCount++
+		}
 		s.tickCopy()
 	}
 }

@@ -614,7 +614,9 @@ type RaftMessage struct {
 	History           *logpb.History `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	// In the response to a heartbeat. Builds without format version 3 omit it,
 	// and from that version on all omit an empty one.
-	Liveness      *LivenessReport `protobuf:"bytes,20,opt,name=liveness,proto3" json:"liveness,omitempty"`
+	Liveness *LivenessReport `protobuf:"bytes,20,opt,name=liveness,proto3" json:"liveness,omitempty"`
+	// In a response: recent terms that the sender has led, and has left without serving.
+	UnservedTerms []uint64 `protobuf:"varint,21,rep,packed,name=unserved_terms,json=unservedTerms,proto3" json:"unserved_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +710,13 @@ func (x *RaftMessage) GetHistory() *logpb.History {
 func (x *RaftMessage) GetLiveness() *LivenessReport {
 	if x != nil {
 		return x.Liveness
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetUnservedTerms() []uint64 {
+	if x != nil {
+		return x.UnservedTerms
 	}
 	return nil
 }
@@ -1320,9 +1329,11 @@ func (x *PurgeSummary) GetLacksBase() bool {
 // Asks the target of a planned switch to campaign once it has the entry at
 // seal_index.
 type TakeOver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	SealIndex     uint64                 `protobuf:"varint,2,opt,name=seal_index,json=sealIndex,proto3" json:"seal_index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Term      uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	SealIndex uint64                 `protobuf:"varint,2,opt,name=seal_index,json=sealIndex,proto3" json:"seal_index,omitempty"`
+	// The nanoseconds since the partition's last failover, or 0 if the sender knows of none.
+	FailoverAge   int64 `protobuf:"varint,3,opt,name=failover_age,json=failoverAge,proto3" json:"failover_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1378,13 @@ func (x *TakeOver) GetTerm() uint64 {
 func (x *TakeOver) GetSealIndex() uint64 {
 	if x != nil {
 		return x.SealIndex
+	}
+	return 0
+}
+
+func (x *TakeOver) GetFailoverAge() int64 {
+	if x != nil {
+		return x.FailoverAge
 	}
 	return 0
 }
@@ -2165,7 +2183,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\v2\x16.handoffdb.NodeProcessR\x06source\x120\n" +
 	"\x05probe\x18\x03 \x01(\v2\x18.handoffdb.RecoveryProbeH\x00R\x05probe\x120\n" +
 	"\x05reply\x18\x04 \x01(\v2\x18.handoffdb.RecoveryReplyH\x00R\x05replyB\x06\n" +
-	"\x04body\"\x90\x03\n" +
+	"\x04body\"\xb7\x03\n" +
 	"\vRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12%\n" +
 	"\x0eprogress_index\x18\x02 \x01(\x04R\rprogressIndex\x12-\n" +
@@ -2176,7 +2194,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\bprogress\x18\x0e \x03(\v2\x1a.handoffdb.ReplicaProgressR\bprogress\x12/\n" +
 	"\x13has_recovery_counts\x18\xc2\x03 \x01(\bR\x11hasRecoveryCounts\x12,\n" +
 	"\ahistory\x18F \x01(\v2\x12.handoffdb.HistoryR\ahistory\x125\n" +
-	"\bliveness\x18\x14 \x01(\v2\x19.handoffdb.LivenessReportR\blivenessJ\x04\b\x04\x10\x05\"P\n" +
+	"\bliveness\x18\x14 \x01(\v2\x19.handoffdb.LivenessReportR\bliveness\x12%\n" +
+	"\x0eunserved_terms\x18\x15 \x03(\x04R\runservedTermsJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +
 	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
 	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xca\x05\n" +
@@ -2238,11 +2257,12 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\vbase_digest\x18\x04 \x01(\x06R\n" +
 	"baseDigest\x12\x1d\n" +
 	"\n" +
-	"lacks_base\x18\x05 \x01(\bR\tlacksBase\"=\n" +
+	"lacks_base\x18\x05 \x01(\bR\tlacksBase\"`\n" +
 	"\bTakeOver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"seal_index\x18\x02 \x01(\x04R\tsealIndex\"\xf4\x03\n" +
+	"seal_index\x18\x02 \x01(\x04R\tsealIndex\x12!\n" +
+	"\ffailover_age\x18\x03 \x01(\x03R\vfailoverAge\"\xf4\x03\n" +
 	"\rRecoveryProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.handoffdb.LogPositionR\x04last\x12#\n" +

@@ -53,6 +53,7 @@ var plantedScenarios = []struct {
 	{"TestReceiptSeeds", runReceiptSeed, plantedReceiptBugs},
 	{"TestRegionOutageSeeds", runRegionOutageSeed, plantedRegionBugs},
 	{"TestDelayedSealSeeds", runDelayedSealSeed, plantedSealBugs},
+	{"TestUnservedTermSeeds", runUnservedTermSeed, plantedUnservedTermBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},
