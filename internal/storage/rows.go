@@ -12,6 +12,8 @@ import (
 const (
 	// maxVisitedKeys ends a page that skips many deleted keys, to bound its time.
 	maxVisitedKeys = 4 * api.MaxPageRows
+	// maxSkippedRecordCount is how many of the engine's tombstones a page passes, in about 5 ms, before they count as visited keys.
+	maxSkippedRecordCount = 1 << 15
 	// maxScanBytes ends a page after the row that reaches it. Reading and sending
 	// that much takes about 1 ms.
 	maxScanBytes = api.MaxPageBytes / 4
@@ -149,13 +151,14 @@ func (r *Rows) openSources(view View, page *api.RangeRead, buffered []*api.Mutat
 	}
 	for _, owner := range r.intents.listLayers(view) {
 		if span, ok := r.intents.makeIntentSpan(owner, page.Start, page.End); ok {
-			sources = append(sources, r.newEngineSource(span, page.Reverse, intentPrefixLength, func(s *source, value []byte) {
+			sources = append(sources, newEngineSource(r.store.newIterator(span), page.Reverse, intentPrefixLength, func(s *source, value []byte) {
 				s.setWrite(decodeIntent(s.key, value))
 			}))
 		}
 	}
-	rowSpan := makeTableSpan(makeRowKey, r.table, page.Start, page.End)
-	return append(sources, r.newEngineSource(rowSpan, page.Reverse, len(makeRowKey(r.table, nil)), func(s *source, value []byte) { s.value = value }))
+	rows := r.store.newIterator(makeTableSpan(makeRowKey, r.table, page.Start, page.End))
+	rows.StopAtDeletedKeys(maxSkippedRecordCount)
+	return append(sources, newEngineSource(rows, page.Reverse, len(makeRowKey(r.table, nil)), func(s *source, value []byte) { s.value = value }))
 }
 
 func newSliceSource[T any](elements []T, isReversed bool, decode func(*source, T)) *source {
@@ -176,13 +179,16 @@ func newSliceSource[T any](elements []T, isReversed bool, decode func(*source, T
 	return result
 }
 
-func (r *Rows) newEngineSource(span engine.Span, isReversed bool, prefixLength int, decode func(s *source, value []byte)) *source {
-	iterator := r.store.newIterator(span)
+func newEngineSource(iterator engine.Iterator, isReversed bool, prefixLength int, decode func(s *source, value []byte)) *source {
 	result, move := &source{close: iterator.Close}, iterator.Next
 	if isReversed {
 		move = iterator.Previous
 	}
-	result.load = func() { decode(result, iterator.Value()) }
+	result.load = func() {
+		if result.isDeleted = iterator.IsDeleted(); !result.isDeleted {
+			decode(result, iterator.Value())
+		}
+	}
 	result.advance = func() bool {
 		if !move() {
 			return false

@@ -24,6 +24,11 @@ type Iterator interface {
 	Next() bool
 	// Previous is Next in descending order.
 	Previous() bool
+	// StopAtDeletedKeys bounds the work of each move, and must precede the first. Once the iterator has visited
+	// recordCount records, a move may end at a key for which IsDeleted is true. The span must end before "\xff".
+	StopAtDeletedKeys(recordCount int)
+	// IsDeleted reports whether the current key is absent, and has no Value.
+	IsDeleted() bool
 	// Key and Value are valid until the iterator moves or is closed.
 	Key() []byte
 	Value() []byte

@@ -178,6 +178,11 @@ func (i *memoryIterator) Previous() bool {
 	return found
 }
 
+// StopAtDeletedKeys does nothing, since a deletion leaves no record.
+func (i *memoryIterator) StopAtDeletedKeys(int) {}
+
+func (i *memoryIterator) IsDeleted() bool { return false }
+
 func (i *memoryIterator) Key() []byte   { return i.key }
 func (i *memoryIterator) Value() []byte { return i.value }
 

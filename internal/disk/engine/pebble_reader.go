@@ -50,12 +50,16 @@ func openConsistently[T interface{ Close() error }](p *Pebble, open func() T) (T
 	}
 }
 
-func (p *Pebble) openStoredIterator(source pebble.Reader, span Span) *pebble.Iterator {
+func newIteratorOptions(span Span) *pebble.IterOptions {
 	if span.isEmpty() {
 		// Pebble does not accept inverted bounds, and treats nil as unbounded.
 		span = Span{Start: firstKey, End: firstKey}
 	}
-	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: span.getStartKey(), UpperBound: span.End})
+	return &pebble.IterOptions{LowerBound: span.getStartKey(), UpperBound: span.End}
+}
+
+func (p *Pebble) openStoredIterator(source pebble.Reader, span Span) *pebble.Iterator {
+	iterator, err := source.NewIter(newIteratorOptions(span))
 	p.options.checkError("create iterator", err)
 	return iterator
 }
@@ -63,7 +67,7 @@ func (p *Pebble) openStoredIterator(source pebble.Reader, span Span) *pebble.Ite
 // NewIterator implements Engine.
 func (p *Pebble) NewIterator(span Span) Iterator {
 	stored, views := openConsistently(p, func() *pebble.Iterator { return p.openStoredIterator(p.database, span) })
-	return &pebbleIterator{engine: p, span: span.clone(), stored: stored, views: views}
+	return &pebbleIterator{engine: p, span: span.clone(), stored: storedCursor{Iterator: stored}, views: views}
 }
 
 // NewSnapshot implements Engine.
@@ -89,7 +93,7 @@ func (s *pebbleSnapshot) Get(key []byte) ([]byte, bool) {
 }
 
 func (s *pebbleSnapshot) NewIterator(span Span) Iterator {
-	return &pebbleIterator{engine: s.engine, span: span.clone(), stored: s.engine.openStoredIterator(s.stored, span), views: s.views}
+	return &pebbleIterator{engine: s.engine, span: span.clone(), stored: storedCursor{Iterator: s.engine.openStoredIterator(s.stored, span)}, views: s.views}
 }
 
 func (s *pebbleSnapshot) Close() {
@@ -101,32 +105,32 @@ func (s *pebbleSnapshot) Close() {
 type pebbleIterator struct {
 	engine *Pebble
 	span   Span
-	stored *pebble.Iterator
+	stored storedCursor
 	views  []memtableView
 	// buffered is nil until the first move.
-	buffered   *runMerger
-	isReversed bool
+	buffered *runMerger
 	// At most one is set, for the source of the current key.
 	isAtStored, isAtBuffered bool
+	isAtBufferedDeletion     bool
 	// firstError, if not nil, receives a failure that would otherwise be fatal.
 	firstError *error
 }
 
 func (i *pebbleIterator) Previous() bool {
-	i.isReversed = true
+	i.stored.isReversed = true
 	return i.Next()
 }
 
 func (i *pebbleIterator) Next() bool {
 	switch {
-	case i.buffered == nil && i.isReversed:
+	case i.buffered == nil && i.stored.isReversed:
 		i.buffered = newRunMerger(i.views, i.span.End, true)
-		i.stored.Last()
+		i.stored.seekSpan(i.span)
 	case i.buffered == nil:
 		i.buffered = newRunMerger(i.views, i.span.Start, false)
-		i.stored.First()
+		i.stored.seekSpan(i.span)
 	case i.isAtStored:
-		i.advanceStored()
+		i.stored.advance()
 	case i.isAtBuffered:
 		i.buffered.skipKey()
 	}
@@ -135,18 +139,19 @@ func (i *pebbleIterator) Next() bool {
 			i.engine.reportSlowScan()
 		}
 		i.skipDeletedSpans()
-		i.isAtStored, i.isAtBuffered = i.stored.Valid(), false
+		i.isAtStored, i.isAtBuffered = i.stored.hasKey(), false
 		if !i.buffered.hasRecord() || i.isBeyondSpan(i.buffered.getKey()) {
 			return i.isAtStored
 		}
 		if i.isAtStored {
-			if order := bytes.Compare(i.stored.Key(), i.buffered.getKey()); order == 0 {
-				i.advanceStored()
-			} else if order < 0 != i.isReversed {
+			if order := bytes.Compare(i.stored.getKey(), i.buffered.getKey()); order == 0 {
+				i.stored.advance()
+			} else if order < 0 != i.stored.isReversed {
 				return true
 			}
 		}
-		if _, found := i.buffered.getValue(); found && !i.buffered.isInDeletedSpan() {
+		_, found := i.buffered.getValue()
+		if i.isAtBufferedDeletion = !found || i.buffered.isInDeletedSpan(); !i.isAtBufferedDeletion || i.stored.chargeRecord() {
 			i.isAtStored, i.isAtBuffered = false, true
 			return true
 		}
@@ -154,16 +159,16 @@ func (i *pebbleIterator) Next() bool {
 	}
 }
 
-func (i *pebbleIterator) advanceStored() {
-	if i.isReversed {
-		i.stored.Prev()
-	} else {
-		i.stored.Next()
-	}
+func (i *pebbleIterator) StopAtDeletedKeys(recordCount int) {
+	i.stored.stopAtDeletedKeys(newIteratorOptions(i.span), recordCount)
+}
+
+func (i *pebbleIterator) IsDeleted() bool {
+	return i.isAtStored && i.stored.isAtDeleted || i.isAtBuffered && i.isAtBufferedDeletion
 }
 
 func (i *pebbleIterator) isBeyondSpan(key []byte) bool {
-	if i.isReversed {
+	if i.stored.isReversed {
 		return bytes.Compare(key, i.span.Start) < 0
 	}
 	return bytes.Compare(key, i.span.End) >= 0
@@ -171,16 +176,12 @@ func (i *pebbleIterator) isBeyondSpan(key []byte) bool {
 
 // skipDeletedSpans moves stored to a key that no memtable's DeleteRange covers.
 func (i *pebbleIterator) skipDeletedSpans() {
-	for i.stored.Valid() {
-		span := findDeletedSpan(i.views, i.stored.Key())
+	for i.stored.hasKey() {
+		span := findDeletedSpan(i.views, i.stored.getKey())
 		if span == nil {
 			return
 		}
-		if i.isReversed {
-			i.stored.SeekLT(span.Start)
-		} else {
-			i.stored.SeekGE(span.End)
-		}
+		i.stored.seekSpan(Span{Start: span.End, End: span.Start})
 	}
 	i.checkError("iterate", i.stored.Error())
 }
@@ -189,7 +190,7 @@ func (i *pebbleIterator) Key() []byte {
 	if i.isAtBuffered {
 		return i.buffered.getKey()
 	}
-	return i.stored.Key()
+	return i.stored.getKey()
 }
 
 func (i *pebbleIterator) Value() []byte {
