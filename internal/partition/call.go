@@ -240,10 +240,14 @@ func (r *replica) dispatchCall(c *call) {
 	}
 }
 
-// dispatchParked tries the parked calls again, oldest first.
+// dispatchParked tries the parked calls again, oldest first. A leader may need several turns to execute them.
 func (r *replica) dispatchParked() {
-	for _, c := range r.listParked() {
-		r.dispatchCall(c)
+	parked := r.listParked()
+	for index, c := range parked {
+		if r.dispatchCall(c); c.parkTime == 0 && index+1 < len(parked) && r.worker.loop.IsTurnOver() {
+			r.worker.loop.Schedule(eventloop.ClassStarted, r.dispatchParked)
+			return
+		}
 	}
 }
 

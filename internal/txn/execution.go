@@ -10,6 +10,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 )
 
+// maxSmallRequestBytes exceeds the size of a payment's requests.
+const maxSmallRequestBytes = 1 << 10
+
 // takeCall removes and returns the executing request of c, if any.
 func (m *Manager) takeCall(c *transaction) Call {
 	call := c.call
@@ -36,22 +39,47 @@ func (m *Manager) respond(c *transaction, response *api.Response) {
 // last: once pending, they could leave the next bounded one undecided, and stop the queue there.
 func (m *Manager) runWoken() {
 	var deferred []*transaction
-	for !m.leader.IsFrozen() {
+	for resumedCount := 0; !m.leader.IsFrozen(); {
+		var c *transaction
 		switch owner := m.locks.PopWoken(); {
 		case owner != nil && owner.Value.IsLinked() && owner.PrecedesWaiter() && m.clients.mayAbortForWaiter(owner.Value):
 			// With the lock, it would only block the next waiter.
 			m.abort(owner.Value, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+			continue
 		case owner != nil && owner.Value.awaitsUnboundedAdd():
 			deferred = append(deferred, owner.Value)
+			continue
 		case owner != nil:
-			m.executeCall(owner.Value)
+			c = owner.Value
 		case len(deferred) > 0:
-			m.executeCall(deferred[0])
-			deferred = deferred[1:]
+			c, deferred = deferred[0], deferred[1:]
 		default:
 			return
 		}
+		if resumedCount++; resumedCount > 1 && m.Loop.IsTurnOver() {
+			m.scheduleWoken(c)
+		} else {
+			m.executeCall(c)
+		}
 	}
+}
+
+// scheduleWoken leaves the call of c to a later turn. It keeps its position in the lock's queue. A large
+// request is bulk work, since a backlog of those would leave new payments a sixteenth of the loop.
+func (m *Manager) scheduleWoken(c *transaction) {
+	if c.call == nil {
+		return
+	}
+	class, request := eventloop.ClassStarted, c.call.GetRequest()
+	if c.read.scan != nil || request.IsBatch || request.SizeVT() >= maxSmallRequestBytes {
+		class = eventloop.ClassBulk
+	}
+	repeat := m.newRepetition(c)
+	m.Loop.Schedule(class, func() {
+		if c.IsWaiting() {
+			repeat()
+		}
+	})
 }
 
 // repeatCall executes the call of c again after delay, unless it has ended by then.

@@ -125,6 +125,9 @@ func (l *Loop) Now() time.Duration { return l.now }
 // ReadClock returns the current monotonic time.
 func (l *Loop) ReadClock() time.Duration { return l.clock() }
 
+// IsTurnOver reports whether the running callback should leave the rest of its work to later turns.
+func (l *Loop) IsTurnOver() bool { return l.clock()-l.now >= maxTurnDuration }
+
 // GetQueueDelay returns how long the running callback, or the turn's last one, was queued
 // before the turn.
 func (l *Loop) GetQueueDelay() time.Duration { return l.queueDelay }

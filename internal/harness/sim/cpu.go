@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"runtime/debug"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
@@ -28,10 +29,30 @@ const (
 // chargeCPU advances the time of the running turn. Work outside the loops is free.
 func (p *Process) chargeCPU(cost time.Duration, byteCount int) {
 	if p.isInTurn {
-		runTime := (cost + time.Duration(byteCount)*byteCost) * time.Duration(p.machine.CPUSlowdown)
+		cost += time.Duration(byteCount) * byteCost
+		p.checkCallbackCost(cost)
+		runTime := cost * time.Duration(p.machine.CPUSlowdown)
 		waitTime := runTime * time.Duration(p.machine.CompetitorCount)
 		p.Now += runTime + waitTime
 		p.machine.waitTime += waitTime
+	}
+}
+
+// maxCallbackCost is the rest of a turn, and two steps of 20 ms.
+const maxCallbackCost = 50 * time.Millisecond
+
+// startCallback precedes each callback and timer of a loop.
+func (p *Process) startCallback() {
+	p.callbackCost = 0
+	p.chargeCPU(callbackCost, 0)
+}
+
+// checkCallbackCost fails a callback, with the end of its turn, whose work exceeds maxCallbackCost. Without a
+// CPUSlowdown no time passes in a turn, so the node could not tell that the turn is over.
+func (p *Process) checkCallbackCost(addedCost time.Duration) {
+	if p.callbackCost += addedCost; p.callbackCost > maxCallbackCost && p.machine.CPUSlowdown > 0 {
+		p.ReportFailure("a callback of node %d has used %v of CPU time, expected at most %v:\n%s", p.machine.ID, p.callbackCost, maxCallbackCost, debug.Stack())
+		p.callbackCost = 0
 	}
 }
 
@@ -48,7 +69,7 @@ func (p *Process) GetCPUUsage() env.CPUUsage {
 func (d *loopDriver) runChargedTurn() (deadline time.Duration) {
 	p := d.process
 	startTime := p.Now
-	p.isInTurn = true
+	p.isInTurn, p.callbackCost = true, 0
 	deadline = d.loop.RunTurn()
 	p.isInTurn = false
 	p.machine.busyTime += p.Now - startTime

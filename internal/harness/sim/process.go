@@ -34,6 +34,8 @@ type Process struct {
 	IsPaused    bool
 	// isInTurn is set while one of the process's loops runs.
 	isInTurn bool
+	// callbackCost is the CPU time of the running callback at a CPUSlowdown of 1.
+	callbackCost time.Duration
 	// suspendJob is set while a job runs that can wait for a cold row.
 	suspendJob func(time.Duration) bool
 	// Deferred holds the callbacks that became due during a pause.
@@ -95,7 +97,7 @@ func (p *Process) getMonotonicTime() time.Duration { return p.Now - p.startTime 
 func (p *Process) NewLoop() *eventloop.Loop {
 	driver := &loopDriver{process: p, alarmTime: eventloop.NoDeadline}
 	driver.loop = eventloop.New(p.getMonotonicTime, driver.scheduleTurn)
-	driver.loop.SetCallbackObserver(func() { p.chargeCPU(callbackCost, 0) })
+	driver.loop.SetCallbackObserver(p.startCallback)
 	driver.scheduleTurn()
 	p.drivers = append(p.drivers, driver)
 	return driver.loop

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
@@ -30,11 +31,16 @@ type commitBarrier struct {
 	isProposed, isLogged bool
 }
 
+type delayedCommit struct {
+	call   service.Call
+	resume func()
+}
+
 type barrierState struct {
 	// active barriers delay commits, and queued ones begin after those commits.
 	active, queued []*commitBarrier
 	// waiters continue the delayed commits, of which the first arrived at waitStartTime.
-	waiters       []func()
+	waiters       []delayedCommit
 	waitStartTime time.Duration
 	// delayedCalls holds the calls of waiters.
 	delayedCalls map[service.Call]bool
@@ -64,7 +70,7 @@ func (s *Service) DelayCommit(call service.Call, resume func()) {
 		barriers.waitStartTime, barriers.delayedCalls = s.leader.Loop.Now(), make(map[service.Call]bool)
 	}
 	barriers.delayedCalls[call] = true
-	barriers.waiters = append(barriers.waiters, resume)
+	barriers.waiters = append(barriers.waiters, delayedCommit{call, resume})
 }
 
 // IsDelayed reports whether call waits in DelayCommit.
@@ -97,14 +103,28 @@ func (h *commitBarrier) end() {
 	barriers := &h.member.service.barriers
 	isSame := func(other *commitBarrier) bool { return other == h }
 	barriers.queued, barriers.active = slices.DeleteFunc(barriers.queued, isSame), slices.DeleteFunc(barriers.active, isSame)
+	h.member.service.resumeCommits()
+}
+
+// resumeCommits continues the delayed commits, over several turns if need be, and then begins
+// the queued barriers. It stops while a barrier is active.
+func (s *Service) resumeCommits() {
+	barriers := &s.barriers
+	for resumedCount := 0; len(barriers.active) == 0 && len(barriers.waiters) > 0; resumedCount++ {
+		if resumedCount > 0 && s.leader.Loop.IsTurnOver() {
+			s.leader.Loop.Schedule(eventloop.ClassStarted, s.resumeCommits)
+			return
+		}
+		next := barriers.waiters[0]
+		barriers.waiters[0], barriers.waiters = delayedCommit{}, barriers.waiters[1:]
+		delete(barriers.delayedCalls, next.call)
+		next.resume()
+	}
 	if len(barriers.active) > 0 {
 		return
 	}
-	waiters, queued := barriers.waiters, barriers.queued
+	queued := barriers.queued
 	barriers.waiters, barriers.delayedCalls, barriers.queued = nil, nil, nil
-	for _, resume := range waiters {
-		resume()
-	}
 	for _, next := range queued {
 		next.beginOrQueue()
 	}
