@@ -86,9 +86,11 @@ func (m *Manager) acquireLock(c *transaction, requested lock.Lock) bool {
 		m.scheduleNextStep(c)
 		return false
 	}
-	meter := m.partition.Rows.StartMeter()
+	// Visiting a queued range takes as long as reading waiterVisitBytes.
+	const waiterVisitBytes = 8
+	meter, visitedCount := m.partition.Rows.StartMeter(), m.locks.GetVisitedWaiterCount()
 	isHeld := m.locks.Acquire(&c.Owner, requested)
-	c.wait.readBytes += meter.GetBytes()
+	c.wait.readBytes += meter.GetBytes() + waiterVisitBytes*(m.locks.GetVisitedWaiterCount()-visitedCount)
 	return isHeld
 }
 

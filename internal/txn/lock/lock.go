@@ -231,4 +231,6 @@ func (h *hold[T]) getLock() Lock { return Lock{Key: h.entry.key, Mode: h.mode} }
 type externalHold[T any] struct {
 	owner    *Owner[T]
 	overlaps func(Lock) bool
+	// isStored is set if overlaps may read the disk.
+	isStored bool
 }

@@ -28,6 +28,8 @@ type waiter[T any] struct {
 	isRead bool
 	// isYielding marks a read that is only a dependent. It does not keep its entry in the table.
 	isYielding bool
+	// isRetested is set while retestDependents tests the request.
+	isRetested bool
 
 	// dependency is the set of dependents that holds the request, or nil.
 	dependency *indexset.Set[*waiter[T]]
@@ -169,7 +171,9 @@ func (t *Table[T]) enqueue(request waiter[T]) {
 // moves it to its next blocker.
 func (t *Table[T]) retestDependents(dependents *indexset.Set[*waiter[T]]) {
 	for _, request := range slices.Clone(dependents.Members()) {
-		if request.setDependency(t.findDependency(request)); request.dependency == nil {
+		request.isRetested = true
+		request.setDependency(t.findDependency(request))
+		if request.isRetested = false; request.dependency == nil {
 			t.woken = append(t.woken, request)
 		}
 	}
@@ -202,5 +206,8 @@ func (t *Table[T]) findOlderWaiter(request *waiter[T]) *Owner[T] {
 	if older != nil {
 		return older
 	}
-	return t.rangeWaiters.findConflict(request.lock, func(queued *Owner[T]) bool { return queued.IsOlderThan(owner) })
+	return t.rangeWaiters.findConflict(request.lock, func(queued *Owner[T]) bool {
+		t.visitedWaiterCount++
+		return queued.IsOlderThan(owner)
+	})
 }

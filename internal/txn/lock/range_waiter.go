@@ -54,6 +54,7 @@ func (t *Table[T]) invalidateHolderCaches(owner *Owner[T], granted Lock) {
 		return
 	}
 	t.rangeWaiters.findConflict(granted, func(queued *Owner[T]) bool {
+		t.visitedWaiterCount++
 		cache := &queued.waiter.keyHolders
 		cache.isComplete = cache.isComplete && (queued == owner || cache.containsOwner(owner))
 		return false
@@ -82,3 +83,6 @@ func (t *Table[T]) GetRangeWaiterCount() int { return t.rangeWaiterCount }
 
 // GetVisitedKeyCount returns the total number of keys that tests of ranges have visited.
 func (t *Table[T]) GetVisitedKeyCount() int { return t.visitedKeyCount }
+
+// GetVisitedWaiterCount returns the total number of queued ranges that tests and grants of locks have visited.
+func (t *Table[T]) GetVisitedWaiterCount() int { return t.visitedWaiterCount }

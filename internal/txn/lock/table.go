@@ -24,7 +24,7 @@ type Table[T any] struct {
 	// queuedEntries holds those of entries that have a queue.
 	queuedEntries *btree.BTreeG[*entry[T]]
 
-	rangeWaiterCount, visitedKeyCount int
+	rangeWaiterCount, visitedKeyCount, visitedWaiterCount int
 }
 
 // NewTable returns an empty table.
@@ -92,10 +92,15 @@ func (t *Table[T]) HasWriter(key []byte, accept func(*Owner[T]) bool) bool {
 }
 
 // SetExternal registers exclusive locks that owner stores outside the table.
-// overlaps reports whether a lock includes one of their keys.
+// overlaps reports whether a lock includes one of their keys. It may read the disk, so a
+// release does not call it for each waiter, and may wake one that these locks still block.
 func (t *Table[T]) SetExternal(owner *Owner[T], overlaps func(Lock) bool) {
-	if !slices.ContainsFunc(t.externals, func(held externalHold[T]) bool { return held.owner == owner }) {
-		t.externals = append(t.externals, externalHold[T]{owner, overlaps})
+	t.addExternal(externalHold[T]{owner: owner, overlaps: overlaps, isStored: true})
+}
+
+func (t *Table[T]) addExternal(added externalHold[T]) {
+	if !slices.ContainsFunc(t.externals, func(held externalHold[T]) bool { return held.owner == added.owner }) {
+		t.externals = append(t.externals, added)
 	}
 }
 
@@ -147,7 +152,7 @@ func (t *Table[T]) ReleaseAll(owner *Owner[T]) {
 // ReplaceByExternal drops the locks of owner, which from now on blocks only the
 // requests that overlaps selects.
 func (t *Table[T]) ReplaceByExternal(owner *Owner[T], overlaps func(Lock) bool) {
-	t.SetExternal(owner, overlaps)
+	t.addExternal(externalHold[T]{owner: owner, overlaps: overlaps})
 	t.releaseInternal(owner)
 }
 
@@ -281,7 +286,7 @@ func (t *Table[T]) findHolder(request *waiter[T], accept func(*Owner[T]) bool) *
 		return holder
 	}
 	for _, held := range t.externals {
-		if canBlock(held.owner) && held.overlaps(request.lock) && accept(held.owner) {
+		if (!held.isStored || !request.isRetested) && canBlock(held.owner) && held.overlaps(request.lock) && accept(held.owner) {
 			return held.owner
 		}
 	}
