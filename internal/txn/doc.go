@@ -107,6 +107,7 @@
 //   - Background jobs load the rows of more than four Adds, beyond a step, before the commit takes its locks.
 //   - Conditions, and lock tests against intents, get one step per turn. A scan or a batched read ends its
 //     page after a step.
+//   - The requests that one release wakes run until the turn is over, and the others in later turns.
 //   - A request that waits for a range caches up to 64 holders. With more, the repeated tests of all such
 //     requests share a tenth of the loop.
 //   - The loop counts each transaction's locks and writes, and each request until its response, against
