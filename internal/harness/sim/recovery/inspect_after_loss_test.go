@@ -50,13 +50,15 @@ func TestLostVoteForClientWithFastClockIsInspectedAsExpired(t *testing.T) {
 	})
 }
 
-// The ID lacks the tag of the unsafe recovery, like those of a released client.
+// The ID lacks the tag of the unsafe recovery, like that of a client that learns of it only after the start.
 func TestInspectionAfterLossDoesNotEndUntaggedTransaction(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
 		s.GetMachine(1).CrashProcess(sim.CrashKill)
 		s.RecoverFromNode1()
 		id, commit := s.NewPutCommit("later")
+		header := commit.GetCommit().Header
+		header.HasLossCounts, header.LossCount = true, s.LocatePartition(1).Partition.GetLossCount()
 		requireInspectedStatus(s, id, client.StatusExpired)
 		response, err := s.CallNode(s.LocatePartition(1).LeaderId, commit)
 		s.Require(response.GetOutcome().IsCommitted(), "the commit returned %v, %v, expected it to commit", response, err)
