@@ -29,7 +29,8 @@ func (m *Manager) mayMisreportDelete(c *transaction, statement *api.Statement, h
 	// After a split, a Go client repeats the delete with a new sequence, up to the end of its range. A detached
 	// caller gets the page of one partition, and cannot learn which rows of the other one are deleted.
 	isDetached := header.Sequence>>api.StatementNumberShift != 0
-	if page == nil || !isDetached || !isCopy && header.Epoch != 0 {
+	isUnanswered := isCopy || header.Sequence > c.sequence && header.Epoch == 0
+	if page == nil || !isDetached || !isUnanswered {
 		return false
 	}
 	partition := m.partition.State.Partition

@@ -104,6 +104,10 @@ func TestSplitOfDeletedPageAbortsOnlyUnansweredDetachedDelete(t *testing.T) {
 		{"copy", "key2", true, func(t *testTransaction) *servicetest.Call { return t.resend(newRangeDelete("key", "key2", 4)) }, aborted},
 		{"copy without the range", "key2", true, func(t *testTransaction) *servicetest.Call { return t.resend(&api.Statement{}) }, aborted},
 		{"commit without the answer", "key2", true, func(t *testTransaction) *servicetest.Call { t.header.Epoch = 0; return t.commit() }, aborted},
+		{"next page without the answer", "key2", true, func(t *testTransaction) *servicetest.Call {
+			t.header.Epoch, t.header.Sequence = 0, 2<<api.StatementNumberShift-1
+			return t.execute(newRangeDelete("key", "key2", 4))
+		}, aborted},
 		{"commit with the answer", "key2", true, func(t *testTransaction) *servicetest.Call { return t.commit() }, committed},
 		{"copy after a split beyond the page", "key6", true, func(t *testTransaction) *servicetest.Call {
 			t.resend(newRangeDelete("key", "key6", 4))

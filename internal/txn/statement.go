@@ -40,6 +40,12 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	if m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
 		return
 	}
+	if c != nil && c.isOpen() && m.mayMisreportDelete(c, call.GetRequest().GetStatement(), header) {
+		if m.abort(c, api.AbortCause_ABORT_CAUSE_CONFLICT); c.hasRecord() {
+			c.addObserver(call)
+			return
+		}
+	}
 	// No token describes both statements, so none may commit.
 	isInConflict := c != nil && (api.AreStatementsInConflict(header.Sequence, c.sequence) || c.hasStatementUnknownTo(header))
 	if isInConflict && c.state == stateOpen {
@@ -66,12 +72,6 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		return
 	case c == nil:
 		if c = m.admitTransaction(call, header); c == nil {
-			return
-		}
-	}
-	if c.isOpen() && m.mayMisreportDelete(c, call.GetRequest().GetStatement(), header) {
-		if m.abort(c, api.AbortCause_ABORT_CAUSE_CONFLICT); c.hasRecord() {
-			c.addObserver(call)
 			return
 		}
 	}
