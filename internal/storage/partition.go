@@ -16,9 +16,6 @@ type Partition struct {
 	// State is read-only outside this package. Its descriptor is immutable and
 	// replaced on change.
 	State *logpb.PartitionState
-	// LoadTime is when State was loaded, created or resumed, on this process's monotonic clock.
-	// The loss of State.LostBefore precedes it.
-	LoadTime time.Duration
 
 	Rows     Rows
 	Intents  Intents
@@ -56,7 +53,7 @@ func newState(partition *api.Descriptor) *logpb.PartitionState {
 func (s *Store) newPartition(state *logpb.PartitionState, now time.Duration) *Partition {
 	keys := keySpace{s, state.Partition.Id, getTable(state.Partition.Id)}
 	p := &Partition{
-		State: state, LoadTime: now, keySpace: keys,
+		State: state, keySpace: keys,
 		Intents:  Intents{keys, state},
 		Prepared: PreparedSet{keySpace: keys, preparedByID: make(map[api.TransactionID]*Prepared)},
 		Outcomes: Outcomes{RetentionTickTime: now, keySpace: keys, state: state, maxUnfilteredTime: state.LatestStartTime},

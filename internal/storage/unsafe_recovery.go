@@ -59,7 +59,6 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 			state.Pins = nil
 			p.History.dropAllNamedPins()
 		}
-		p.LoadTime = now
 		p.History.restartUndoTrim()
 		p.markModified()
 	}

@@ -39,12 +39,19 @@ func (m *Manager) refuseIfVoteMayBeLost(c *transaction, commit *api.Commit) (isR
 	return isRefused
 }
 
-// refuseIfCommitMayBeLost ends c if an earlier copy of its commit may precede this partition's loss.
+// refuseIfCommitMayBeLost refuses the call of c if another copy of its commit may precede this partition's loss.
 func (m *Manager) refuseIfCommitMayBeLost(c *transaction) (isRefused bool) {
-	if isRefused = m.records.MayHaveLostCommit(c.call, c.ID); isRefused {
+	switch {
+	case !m.records.MayHaveLostCommit(c.call, c.ID):
+		return false
+	case c.call.GetRequest().FirstCopyAgeMs == 0 && c.ID.HomePartitionID() != m.id:
+		// No rerun succeeds, so the client must learn the reason. It gets the outcome from the coordinator.
+		m.respond(c, api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID,
+			"partition %d has had an accepted loss of data, so a client of format version 3 can use it only as a transaction's first partition: rebuild the program", m.id))
+	default:
 		m.logOutcome(c, api.NewLostOutcome(nil))
 	}
-	return isRefused
+	return true
 }
 
 // NeedsResumedRoute calls that of records.View.

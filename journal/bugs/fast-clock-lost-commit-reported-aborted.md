@@ -30,4 +30,4 @@ These other signs of a released client's resent commit were rejected by reasonin
 
 **Tests.** `TestLostCommitOfClientWithFastClockIsReportedExpired`, `TestLostVoteForClientWithFastClockIsReportedExpired` and `TestLostCommitOfClientWithFastClockIsNotExecutedAgain` fail without the fixes. `TestRedirectedCommitOfClientThatMissedLossSucceeds` and `TestGatewayThatWasIdleDuringLossCommitsAfterIt` check that stale routes cost nothing.
 
-[Loss counts](../loss-counts.md) have since closed what remained for current clients, and replaced the expected-failure tests.
+[Loss counts](../loss-counts.md) have since closed what remained for current clients, and replaced the expected-failure tests. [Earlier clients](earlier-client-executes-lost-commit-again.md) are refused where only a clock could tell.

@@ -19,7 +19,7 @@ func (v *View) PrecedesLoss(id api.TransactionID) bool {
 // the client did not know at the start. Its clock may be ahead, so PrecedesLoss can miss such an ID.
 func (v *View) lacksUnsafeRecoveryTag(id api.TransactionID) bool {
 	state := v.leader.Partition.State
-	return state.LostBefore != 0 && id.HomePartitionID() == v.leader.PartitionID && !v.leader.ClusterTag.DeriveForUnsafeRecovery(state.Partition.GetUnsafeRecoveryCount()).Matches(id)
+	return state.LostBefore != 0 && id.HomePartitionID() == v.leader.PartitionID && v.mayPrecedeLoss(id, state.Partition)
 }
 
 // NeedsResumedRoute reports whether the sender of request needs the partition's route for its tags and loss counts.

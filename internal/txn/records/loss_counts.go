@@ -53,7 +53,7 @@ func (v *View) ListStaleRoutes(call service.Call) (staleRoutes []*api.Route) {
 		}
 		isStale := api.GetLossCountAt(commit, index) < route.Partition.GetLossCount()
 		if !commit.Header.HasLossCounts {
-			isStale = v.isFirstCopyBefore(call, lostBefore)
+			isStale = v.mayPrecedeLoss(api.TransactionID(commit.Header.Id), route.Partition)
 		}
 		// An earlier start time has expired on that participant.
 		if isStale || api.TransactionID(commit.Header.Id).StartTime() < lostBefore {
@@ -89,7 +89,7 @@ func (v *View) hasOtherLossCounts(id api.TransactionID, commit *api.Commit) bool
 }
 
 // ListLoggedLossCounts returns the counts for the prepare record of commit. Those of the directory
-// replace the missing ones of an earlier client, whose commit has passed the checks of copy_age.go.
+// replace the missing ones of an earlier client, whose commit has passed the checks of earlier_clients.go.
 func (v *View) ListLoggedLossCounts(commit *api.Commit) []uint64 {
 	counts := commit.LossCounts
 	if !commit.Header.HasLossCounts {
