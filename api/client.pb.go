@@ -1294,10 +1294,12 @@ type Response struct {
 	// With routes or PERMISSION_DENIED: the OwnerTag that the transaction IDs of this connection must have, if any.
 	OwnerTag uint32 `protobuf:"varint,280,opt,name=owner_tag,json=ownerTag,proto3" json:"owner_tag,omitempty"`
 	// With an undecided outcome: Status.subscriber_partition_id gets a RecordNotice, unless the leader changes.
-	IsSubscribed  bool           `protobuf:"varint,600,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
-	Digest        *ReplicaDigest `protobuf:"bytes,650,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSubscribed bool           `protobuf:"varint,600,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
+	Digest       *ReplicaDigest `protobuf:"bytes,650,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In response to a Drain that had no effect: the Drain.version that the node expects.
+	NextDrainVersion uint64 `protobuf:"varint,800,opt,name=next_drain_version,json=nextDrainVersion,proto3" json:"next_drain_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1566,6 +1568,13 @@ func (x *Response) GetDigest() *ReplicaDigest {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Response) GetNextDrainVersion() uint64 {
+	if x != nil {
+		return x.NextDrainVersion
+	}
+	return 0
 }
 
 // Lets a client choose IDs that are not expired, after a clock that was ahead has been corrected.
@@ -4011,8 +4020,11 @@ type Drain struct {
 	Enabled bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
 	// As in GetNodeStatus.
 	MinPartitionId uint64 `protobuf:"varint,11,opt,name=min_partition_id,json=minPartitionId,proto3" json:"min_partition_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Counts the node's Drain requests from 1. With another value the request has no effect, and is answered
+	// with next_drain_version. 0 is always accepted. A node of format version 4 ignores it.
+	Version       uint64 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
@@ -4055,6 +4067,13 @@ func (x *Drain) GetEnabled() bool {
 func (x *Drain) GetMinPartitionId() uint64 {
 	if x != nil {
 		return x.MinPartitionId
+	}
+	return 0
+}
+
+func (x *Drain) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -4128,7 +4147,7 @@ const file_client_proto_rawDesc = "" +
 	"renewLease\x126\n" +
 	"\n" +
 	"get_digest\x18\x8b\x05 \x01(\v2\x14.handoffdb.GetDigestH\x00R\tgetDigestB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xdf\f\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\x8e\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -4168,7 +4187,8 @@ const file_client_proto_rawDesc = "" +
 	"\x14has_stale_loss_count\x18\xc8\x01 \x01(\bR\x11hasStaleLossCount\x12\x1c\n" +
 	"\towner_tag\x18\x98\x02 \x01(\rR\bownerTag\x12$\n" +
 	"\ris_subscribed\x18\xd8\x04 \x01(\bR\fisSubscribed\x121\n" +
-	"\x06digest\x18\x8a\x05 \x01(\v2\x18.handoffdb.ReplicaDigestR\x06digest\"J\n" +
+	"\x06digest\x18\x8a\x05 \x01(\v2\x18.handoffdb.ReplicaDigestR\x06digest\x12-\n" +
+	"\x12next_drain_version\x18\xa0\x06 \x01(\x04R\x10nextDrainVersion\"J\n" +
 	"\vExpiryBound\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -4367,10 +4387,11 @@ const file_client_proto_rawDesc = "" +
 	"\x05Leave\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"1\n" +
 	"\fFindSplitKey\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"K\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"e\n" +
 	"\x05Drain\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12(\n" +
-	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId*p\n" +
+	"\x10min_partition_id\x18\v \x01(\x04R\x0eminPartitionId\x12\x18\n" +
+	"\aversion\x18\f \x01(\x04R\aversion*p\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x12PERMIT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePERMIT_ASSUMED\x10\x01\x12\x12\n" +

@@ -288,8 +288,12 @@ func (a *Admin) setDraining(ctx context.Context, nodeID uint64, isEnabled bool) 
 	if _, err := a.QueryNodeStatus(ctx, nodeID, &api.GetNodeStatus{LeadersOnly: true}); err != nil {
 		return nil, err
 	}
-	response, err := a.callMember(ctx, nodeID, &api.Request{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: isEnabled, MinPartitionId: 1}}})
-	return response.GetNodeStatus(), err
+	for version := uint64(1); ; {
+		response, err := a.callMember(ctx, nodeID, &api.Request{Body: &api.Request_Drain{Drain: &api.Drain{Enabled: isEnabled, MinPartitionId: 1, Version: version}}})
+		if version = response.GetNextDrainVersion(); err != nil || version == 0 {
+			return response.GetNodeStatus(), err
+		}
+	}
 }
 
 // callMember sends a request that is answered with a status, and checks who has answered.

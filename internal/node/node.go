@@ -104,6 +104,7 @@ type Node struct {
 	drainCheck *drainCheck
 	// isDrained is the operator's persistent setting; isStopping lasts until exit.
 	isDrained, isStopping bool
+	drainFence            drainFence
 }
 
 // New loads a node from its log and its initialized engine, and starts it.

@@ -52,7 +52,7 @@ func (n *Node) handleNodeRequest(request *api.Request, client env.Sender) {
 	case *api.Request_Bootstrap:
 		respond(&api.Response{BootstrapState: &api.BootstrapState{NodeId: n.id, Record: n.GetClusterRecord()}})
 	case *api.Request_Drain:
-		n.loop.Post(func() { n.handleDrain(body.Drain.Enabled, selectStatusPage(body.Drain.MinPartitionId, respond)) })
+		n.loop.Post(func() { n.handleFencedDrain(body.Drain, selectStatusPage(body.Drain.MinPartitionId, respond)) })
 	case *api.Request_Announce:
 		n.loop.Post(func() { n.handleAnnounce(body.Announce, respond) })
 	case *api.Request_Leave:
