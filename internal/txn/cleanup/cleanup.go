@@ -80,7 +80,9 @@ func (s *Service) StartCleanup() {
 	case expiredPin != nil:
 		s.proposeCleanup(0, &logpb.Command{Body: &logpb.Command_Unpin{Unpin: &api.Unpin{SnapshotId: expiredPin.Pin.SnapshotId}}})
 	case sinceTick >= s.leader.Settings.GetRetentionTickInterval() && state.ExpiryTimestamp <= state.LatestStartTime && state.LatestStartTime > 0:
-		tick := &logpb.RetentionTick{Elapsed: int64(sinceTick), WallTime: s.leader.Runtime.GetWallTime(), Retention: int64(s.leader.Settings.Retention)}
+		// All partitions' clocks follow the expiry timestamp. The lower time only keeps outcomes longer.
+		wallTime := min(s.leader.Runtime.GetWallTime(), s.leader.GetClampedTime())
+		tick := &logpb.RetentionTick{Elapsed: int64(sinceTick), WallTime: wallTime, Retention: int64(s.leader.Settings.Retention)}
 		s.proposeCleanup(0, &logpb.Command{Body: &logpb.Command_RetentionTick{RetentionTick: tick}})
 	case s.listDuePinTimers() != nil:
 		s.planCleanup(0, func() *logpb.Command {
