@@ -125,7 +125,7 @@ func New(config Config, environment nodeenv.Environment) (*Node, error) {
 	environment.Network = gatedNetwork{n.Network, n}
 	n.replicas, err = partition.NewReplicaStore(partition.Config{
 		Environment: environment, NodeID: n.id, LoopCount: config.LoopCount, Settings: config.Settings,
-		Directory: n.directory, Metrics: n.metrics, Leases: &n.leases, GetClampedTime: n.wallClock.GetTime, JoinAddresses: config.JoinAddresses,
+		Directory: n.directory, Metrics: n.metrics, Leases: &n.leases, GetClampedTime: n.wallClock.GetTime, ClockPeak: &n.wallClock.Peak, JoinAddresses: config.JoinAddresses,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", n.id, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
 	"github.com/handoffdb/handoffdb/internal/cluster/leaderwatch"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/cluster/wallclock"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/partition/claims"
 	"github.com/handoffdb/handoffdb/internal/partition/digest"
@@ -37,8 +38,9 @@ type Config struct {
 	Directory     *directory.Directory
 	Metrics       *metrics.Counters
 	Leases        *lease.Table
-	// GetClampedTime is that of service.Environment.
+	// GetClampedTime and ClockPeak are those of service.Environment.
 	GetClampedTime func() int64
+	ClockPeak      *wallclock.Peak
 }
 
 // ReplicaStore is all replicas of a node.

@@ -108,7 +108,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 		resources: txn.Resources{
 			Environment: service.Environment{
 				Settings: replicaStore.Settings.Settings, Loop: loop, Runtime: replicaStore.Runtime, Metrics: replicaStore.Metrics,
-				GetClampedTime: replicaStore.GetClampedTime,
+				GetClampedTime: replicaStore.GetClampedTime, ClockPeak: replicaStore.ClockPeak,
 			},
 			Leases: replicaStore.Leases,
 		},

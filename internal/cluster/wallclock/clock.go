@@ -48,6 +48,8 @@ type sample struct {
 // Clock is a node's clamped wall clock. GetTime and GetOffset are safe for concurrent use.
 // The other methods belong to one goroutine.
 type Clock struct {
+	Peak Peak
+
 	getWallTime      func() int64
 	getMonotonicTime func() time.Duration
 	// reference is the center of the permitted range. It equals median unless that is unknown.
@@ -84,7 +86,7 @@ func (c *Clock) readOwnOrigin() origin { return c.getWallTime() - int64(c.getMon
 
 // FillPing adds this node's clock and median to ping.
 func (c *Clock) FillPing(ping *peerpb.Ping) {
-	ping.WallTime = c.getWallTime()
+	ping.WallTime, ping.PeakTime = c.getWallTime(), c.Peak.GetTimestamp()
 	if c.median != 0 {
 		ping.MedianTime = c.median + int64(c.getMonotonicTime())
 	}
@@ -92,6 +94,7 @@ func (c *Clock) FillPing(ping *peerpb.Ping) {
 
 // HandlePing takes a sample if ping promptly echoes a ping of this process, whose incarnation is given.
 func (c *Clock) HandlePing(nodeID uint64, ping *peerpb.Ping, incarnation uint64) {
+	c.Peak.RecordTimestamp(ping.PeakTime)
 	now := c.getMonotonicTime()
 	roundTrip := max(now-time.Duration(ping.EchoTime+ping.EchoDelay), 0)
 	if ping.WallTime == 0 || ping.EchoIncarnation != incarnation {
@@ -141,6 +144,8 @@ func (c *Clock) UpdateMedian() {
 	switch {
 	case len(origins) >= minClockCount:
 		c.median = reference
+		// A timestamp until the next update can be that much later.
+		c.Peak.RecordTimestamp(reference + int64(now+2*MaxOffset))
 	case c.nodeCount == 1:
 		reference = 0
 	case len(origins) == 1:

@@ -815,8 +815,10 @@ type Ping struct {
 	// The peers that the sender cannot reach, if the policy has leader regions.
 	UnreachableIds []uint64 `protobuf:"varint,470,rep,packed,name=unreachable_ids,json=unreachableIds,proto3" json:"unreachable_ids,omitempty"`
 	// The sender's unclamped wall clock and its median of the nodes' clocks, in Unix nanoseconds. 0 is unknown.
-	WallTime      int64 `protobuf:"fixed64,670,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	MedianTime    int64 `protobuf:"fixed64,671,opt,name=median_time,json=medianTime,proto3" json:"median_time,omitempty"`
+	WallTime   int64 `protobuf:"fixed64,670,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	MedianTime int64 `protobuf:"fixed64,671,opt,name=median_time,json=medianTime,proto3" json:"median_time,omitempty"`
+	// The sender's wallclock.Peak.
+	PeakTime      int64 `protobuf:"fixed64,672,opt,name=peak_time,json=peakTime,proto3" json:"peak_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +989,13 @@ func (x *Ping) GetWallTime() int64 {
 func (x *Ping) GetMedianTime() int64 {
 	if x != nil {
 		return x.MedianTime
+	}
+	return 0
+}
+
+func (x *Ping) GetPeakTime() int64 {
+	if x != nil {
+		return x.PeakTime
 	}
 	return 0
 }
@@ -2198,7 +2207,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x0eunserved_terms\x18\x15 \x03(\x04R\runservedTermsJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +
 	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
-	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xca\x05\n" +
+	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xe8\x05\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -2226,7 +2235,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x0funreachable_ids\x18\xd6\x03 \x03(\x04R\x0eunreachableIds\x12\x1c\n" +
 	"\twall_time\x18\x9e\x05 \x01(\x10R\bwallTime\x12 \n" +
 	"\vmedian_time\x18\x9f\x05 \x01(\x10R\n" +
-	"medianTimeJ\x04\b\a\x10\b\"\xbc\x01\n" +
+	"medianTime\x12\x1c\n" +
+	"\tpeak_time\x18\xa0\x05 \x01(\x10R\bpeakTimeJ\x04\b\a\x10\b\"\xbc\x01\n" +
 	"\rDirectoryPull\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0faccepts_summary\x18\x02 \x01(\bR\x0eacceptsSummary\x12#\n" +

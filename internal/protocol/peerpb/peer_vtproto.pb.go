@@ -1024,6 +1024,14 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeakTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PeakTime))
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.MedianTime != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MedianTime))
@@ -2818,6 +2826,9 @@ func (m *Ping) SizeVT() (n int) {
 		n += 10
 	}
 	if m.MedianTime != 0 {
+		n += 10
+	}
+	if m.PeakTime != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -5549,6 +5560,16 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MedianTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 672:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakTime", wireType)
+			}
+			m.PeakTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PeakTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -10469,6 +10490,16 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MedianTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 672:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakTime", wireType)
+			}
+			m.PeakTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PeakTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/cluster/wallclock"
 )
 
 // Settings are the thresholds of a Manager.
@@ -49,6 +50,7 @@ type Environment struct {
 	Metrics  *metrics.Counters
 	// GetClampedTime returns the wall time that may advance a partition's clock. See package wallclock.
 	GetClampedTime func() int64
+	ClockPeak      *wallclock.Peak
 	// ClusterTag is the cluster's current tag, or 0 if it is unknown.
 	ClusterTag api.TransactionTag
 	// SigningKey is the result of api.ClusterRecord.DeriveSigningKey.

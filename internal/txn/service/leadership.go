@@ -26,6 +26,8 @@ const (
 	// maxClientStep is how far a client may move a clock that is further ahead already. It covers the commits
 	// by which such clocks differ. A step takes a replication round, so steps cannot outrun the wall time.
 	maxClientStep = 10 * time.Microsecond
+	// maxPeakLead covers a million commits of a clock that is at the wallclock.Peak. Only a new leadership raises that.
+	maxPeakLead = time.Millisecond
 )
 
 // Leadership is one uninterrupted period in which a replica leads its partition. It starts from the
@@ -49,6 +51,7 @@ type Leadership struct {
 // NewLeadership returns a Leadership that is not frozen. It calls runWoken at the end of
 // each callback that it wraps, to resume the requests whose locks that callback has released.
 func NewLeadership(environment *Environment, partition *storage.Partition, proposer Proposer, runWoken func()) Leadership {
+	environment.ClockPeak.RecordTimestamp(partition.State.Clock)
 	return Leadership{
 		Environment: environment, Proposer: proposer, Partition: partition, PartitionID: partition.State.Partition.Id, runWoken: runWoken,
 		// The first Tick sweeps, or frequent switches would postpone every expiry.
@@ -121,7 +124,7 @@ func (l *Leadership) GetMaxTimestamp() int64 {
 // Invariant: a higher one reaches a clock only after another partition has reported it. No clock
 // returns from a timestamp, and all others follow the highest.
 func (l *Leadership) GetMaxClientTimestamp() int64 {
-	return max(l.Partition.State.Clock+int64(maxClientStep), l.GetClampedTime()+int64(maxClientLead))
+	return max(l.Partition.State.Clock+int64(maxClientStep), l.GetClampedTime()+int64(maxClientLead), l.ClockPeak.GetTimestamp()+int64(maxPeakLead))
 }
 
 // RejectIfInactive answers call if the cluster has not activated feature, whose plural name is featureName.

@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/cluster/wallclock"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -68,7 +69,7 @@ func NewReplicaOn(t testing.TB, target engine.Engine, environment *service.Envir
 	*environment = service.Environment{
 		Settings: service.Settings{SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute},
 		Loop:     eventloop.New(func() time.Duration { return r.Now }, func() {}), Runtime: r, Metrics: &metrics.Counters{},
-		GetClampedTime: r.GetWallTime,
+		GetClampedTime: r.GetWallTime, ClockPeak: &wallclock.Peak{},
 	}
 	r.Partition = r.Store.Load(1, r.Now)
 	return r
