@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/base/nodeenv"
 	"github.com/handoffdb/handoffdb/internal/cluster/directory"
+	"github.com/handoffdb/handoffdb/internal/cluster/wallclock"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -76,7 +77,7 @@ func (n *testNode) start(t testing.TB) *ReplicaStore {
 	settings := DefaultSettings()
 	replicaStore, err := NewReplicaStore(Config{
 		Environment: nodeenv.Environment{Runtime: n, Network: n, Log: n, Files: n, Engine: n.engine, Logger: slog.New(slog.DiscardHandler)},
-		NodeID:      1, LoopCount: 1, Settings: settings, Directory: directory.New(), Metrics: &metrics.Counters{},
+		NodeID:      1, LoopCount: 1, Settings: settings, Directory: directory.New(), Metrics: &metrics.Counters{}, ClockPeak: &wallclock.Peak{},
 	})
 	if err != nil {
 		t.Fatal(err)

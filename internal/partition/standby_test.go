@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
+	"github.com/handoffdb/handoffdb/internal/cluster/wallclock"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
@@ -35,7 +36,7 @@ func TestStandbyImportsEachChunkOnceIfTargetAlternates(t *testing.T) {
 		Leases: &lease.Table{},
 		Environment: service.Environment{
 			Settings: txn.Settings{BulkBytes: 1, BufferBytes: 1 << 20},
-			Loop:     eventloop.New(func() time.Duration { return 0 }, func() {}), Runtime: constantRandomRuntime{},
+			Loop:     eventloop.New(func() time.Duration { return 0 }, func() {}), Runtime: constantRandomRuntime{}, ClockPeak: &wallclock.Peak{},
 		},
 	}
 	w.loop, w.runtime = w.resources.Loop, w.resources.Runtime
