@@ -96,6 +96,8 @@ type Router struct {
 	routeCheckCount atomic.Int32
 	// routeFetchLease spaces the route checks that ask all nodes.
 	routeFetchLease lease
+	// rangeSurvey and recoverySurvey serve the calls for partitions that may be absent.
+	rangeSurvey, recoverySurvey sharedSurvey
 	// fetchedGapEnds holds the end key of each gap for which continueFetch has a task.
 	fetchedGapEnds sync.Map
 	// startTimeOffset, unless it is 0, is added to the monotonic time to give the lowest start time of an ID.
