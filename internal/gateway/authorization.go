@@ -79,6 +79,7 @@ func authorizeScope(caller *security.Caller, request any) error {
 
 func (c Config) denyCall(ctx context.Context, method string, reason error) error {
 	c.RecordDenial(getCaller(ctx), getConnection(ctx).RemoteAddr().String(), method, reason)
+	getConnection(ctx).denials.RecordDenial()
 	return status.Error(codes.PermissionDenied, reason.Error())
 }
 

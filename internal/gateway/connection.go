@@ -18,6 +18,10 @@ import (
 // HTTP/2's pings and window updates stay below it.
 const minProgressBytes = 4 << 10
 
+// maxHoldingCheckCount is the number of stall checks for which an incomplete request may hold memory of a full
+// pool. gRPC reports no progress of a single request, so the bytes of others can hide that it has stopped.
+const maxHoldingCheckCount = 15
+
 // userTimeout frees the calls and reservations of a caller whose host has vanished. It is gRPC's default.
 const userTimeout = 20 * time.Second
 
@@ -78,7 +82,8 @@ type connection struct {
 	// responseCount numbers the responses and pages in the order of their encoding.
 	responseCount atomic.Uint64
 	// caller is set by the first call over TLS.
-	caller atomic.Pointer[security.Caller]
+	caller  atomic.Pointer[security.Caller]
+	denials security.DenialLimiter
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -96,6 +101,7 @@ func (c *connection) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr
 func (c *connection) GetContext() context.Context { return c.ctx }
 
 func (c *connection) Read(data []byte) (int, error) {
+	c.denials.PauseReader()
 	byteCount, err := c.Conn.Read(data)
 	c.readBytes.Add(int64(byteCount))
 	return byteCount, err
@@ -133,6 +139,13 @@ type share struct {
 	// isBlocked records the counts at its previous call.
 	stalledStartCount, stalledEndCount uint64
 	stalledBytes                       int64
+	// pendingCounts has the transfers in progress by the parity of the epoch in which they began.
+	// An epoch ends once those of the previous one have.
+	epoch         atomic.Uint64
+	pendingCounts [2]atomic.Int64
+	// earlierCount is that of the previous epoch at the last check.
+	earlierCount int64
+	holdingCount int
 }
 
 func newShare(pool *quota.Pool, transferredBytes *atomic.Int64) *share {
@@ -141,6 +154,9 @@ func newShare(pool *quota.Pool, transferredBytes *atomic.Int64) *share {
 
 // runTransfer returns the result of transfer, which waits for the caller.
 func (s *share) runTransfer(transfer func() error) error {
+	pendingCount := &s.pendingCounts[s.epoch.Load()%2]
+	pendingCount.Add(1)
+	defer pendingCount.Add(-1)
 	s.startCount.Add(1)
 	defer s.endCount.Add(1)
 	return transfer()
@@ -155,4 +171,18 @@ func (s *share) isBlocked() bool {
 	return isBlocked
 }
 
-func (s *share) isStalled() bool { return s.isBlocked() && s.pool.IsFull() }
+// isHoldingFullPool counts the checks with a full pool since a transfer of the previous epoch last ended.
+func (s *share) isHoldingFullPool() bool {
+	switch earlierCount := s.pendingCounts[(s.epoch.Load()+1)%2].Load(); {
+	case earlierCount == 0:
+		s.epoch.Add(1)
+		s.earlierCount, s.holdingCount = 0, 0
+	case earlierCount != s.earlierCount:
+		s.earlierCount, s.holdingCount = earlierCount, 0
+	case s.pool.IsFull():
+		s.holdingCount++
+	}
+	return s.holdingCount >= maxHoldingCheckCount
+}
+
+func (s *share) isStalled() bool { return s.isHoldingFullPool() || s.isBlocked() && s.pool.IsFull() }

@@ -8,9 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -28,8 +26,6 @@ const (
 	connectionRequest = "connection"
 	// maxAuditedBodyBytes is the size above which an audit record omits a request's parameters.
 	maxAuditedBodyBytes = 4 << 10
-	// maxDenialsPerSecond bounds the CPU time that one connection's denials take, since they pass no admission.
-	maxDenialsPerSecond = 1000
 )
 
 func (s *Server) startAuditLog() {
@@ -57,7 +53,8 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 		c.LeaveLoop()
 		name, _ := getRequestBody(request)
 		c.server.audit.RecordDenial(c.caller, c.limited.RemoteAddr().String(), name, err)
-		c.throttleDenials()
+		c.denials.RecordDenial()
+		c.denials.PauseReader()
 		refusal := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err)
 		refusal.OwnerTag = uint32(c.caller.OwnerTag)
 		return refusal
@@ -82,14 +79,6 @@ func omitKeys(task *api.BackupTask) *api.BackupTask {
 		task.Spec.Location.SecretKey, task.Spec.Location.PublicKey = "", ""
 	}
 	return task
-}
-
-// throttleDenials pauses the session's reader while its denials exceed maxDenialsPerSecond.
-func (c *clientSession) throttleDenials() {
-	if c.denials == nil {
-		c.denials = rate.NewLimiter(maxDenialsPerSecond, maxDenialsPerSecond)
-	}
-	time.Sleep(c.denials.Reserve().Delay())
 }
 
 // isAudited reports whether request is administrative. Of a restore, only the fence and the lift

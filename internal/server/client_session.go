@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -43,8 +42,7 @@ type clientSession struct {
 	server  *Server
 	limited *connlimit.Conn
 	caller  *security.Caller
-	// denials is nil until the first denied request.
-	denials *rate.Limiter
+	denials security.DenialLimiter
 
 	requests, decodedRequests *quota.Account
 	// renewedSessionID is 0 before the first renewal of a lease.
