@@ -28,16 +28,17 @@ func TestUnsentRequestIsStalled(t *testing.T) {
 	})
 }
 
-// Expected to fail: the connection must be closed, as in TestUnsentRequestIsStalled.
-func TestKnownIssueOtherRequestsHideUnsentRequest(t *testing.T) {
+func TestOtherRequestsDoNotHideUnsentRequest(t *testing.T) {
 	runThrottledGateway(t, 2<<20, func(g *throttledGateway) {
 		g.startUnsentRequest()
 		for range 30 {
 			ctx, cancel := context.WithTimeout(g.Context(), time.Second)
 			defer cancel()
 			g.workers.Go(func() { _, _ = g.caller.Get(ctx, &gatewayapi.GetRequest{Key: make([]byte, 2*minProgressBytes)}) }) // Only its bytes matter.
-			require.False(g, g.isClosedWithin(1), "the known issue is fixed: make this a regular test, and remove it from docs/known-issues.md")
+			if g.isClosedWithin(1) {
+				return
+			}
 		}
-		require.True(g, g.limits.requests.IsFull())
+		g.Fatal("the connection is open after 30 checks")
 	})
 }
