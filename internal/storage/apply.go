@@ -144,6 +144,7 @@ func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int6
 func (p *Partition) applyFinish(finish *api.Finish) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
 	prepared := p.Prepared.Get(id)
+	p.endFeedsBeforeDiscard(prepared, outcome)
 	if outcome.IsCommitted() {
 		p.commitWrites(prepared.Record, outcome.Timestamp)
 	} else {

@@ -71,6 +71,15 @@ func (s *Store) Resume(survivor *Partition, partitions []*api.Descriptor, lostBe
 	s.Flush()
 }
 
+// endFeedsBeforeDiscard keeps the resolved timestamp from passing a prepared transaction that a loss discards.
+// Another participant may have applied and delivered its part before that loss. A replica of format version 4 continues
+// its feeds, which is safe beside this one, since no digest and no later entry depends on the change log.
+func (p *Partition) endFeedsBeforeDiscard(prepared *Prepared, outcome *api.Outcome) {
+	if prepared != nil && outcome.IsLost() {
+		p.Changes.EndFeeds(api.ChangePageStatus_CHANGE_PAGE_STATUS_RECOVERED, p.GetResolvedTimestamp())
+	}
+}
+
 // discardUnpreparedWrites ends the transactions that have only spilled. The next leader
 // would log their abort, although the lost entries may have prepared or committed them.
 func (p *Partition) discardUnpreparedWrites() {
