@@ -183,6 +183,10 @@ func (r recoveryReport) print(output io.Writer) {
 			"restored from a copy or a volume snapshot, the commits since then may be lost, and \"txn status\" can call them aborted.")
 	}
 	r.printTransactions(output)
+	if slices.ContainsFunc(r.Partitions, func(p recoveredPartition) bool { return p.IsMetadata && (p.HasLoss || len(p.UnconfirmedVoters) > 0) }) {
+		fmt.Fprintln(output, "\nThe metadata partition may lose the start of an archive, or a change of its flags. If the cluster has an archive,\n"+
+			"repeat \"handoffdb backup archive start\" with all its flags after the recovery.")
+	}
 	switch {
 	case r.IsRecovered:
 		fmt.Fprintln(output, "\nThese partitions serve again. Never start the lost disks or nodes.")
