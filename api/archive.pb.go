@@ -431,9 +431,13 @@ type ArchiveRecord struct {
 	// The generations that can be restored, oldest first.
 	Bases []*CompleteBase `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty"`
 	// What the earlier generations can restore. Before the first base, only its complete_time is set, to the start.
-	Previous      *ShardProgress `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Previous *ShardProgress `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The generation whose log the current one continues. It is stale unless both have one feed.
+	Predecessor *ArchiveGeneration `protobuf:"bytes,9,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// The highest ID that a check has found at the destination. The next generation exceeds it.
+	LastGenerationId int64 `protobuf:"varint,10,opt,name=last_generation_id,json=lastGenerationId,proto3" json:"last_generation_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArchiveRecord) Reset() {
@@ -522,14 +526,32 @@ func (x *ArchiveRecord) GetPrevious() *ShardProgress {
 	return nil
 }
 
+func (x *ArchiveRecord) GetPredecessor() *ArchiveGeneration {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
+}
+
+func (x *ArchiveRecord) GetLastGenerationId() int64 {
+	if x != nil {
+		return x.LastGenerationId
+	}
+	return 0
+}
+
 type CompleteBase struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	GenerationId int64                  `protobuf:"varint,1,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	FeedId       uint64                 `protobuf:"fixed64,2,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
 	// The highest timestamp of its pieces, from which on it can be restored.
-	Timestamp     int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// These are 0 if a node of format version 4 has recorded the base copy.
+	StartTimestamp int64  `protobuf:"varint,4,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	ShardCount     uint32 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	PieceCount     uint64 `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CompleteBase) Reset() {
@@ -579,6 +601,27 @@ func (x *CompleteBase) GetFeedId() uint64 {
 func (x *CompleteBase) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CompleteBase) GetStartTimestamp() int64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *CompleteBase) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *CompleteBase) GetPieceCount() uint64 {
+	if x != nil {
+		return x.PieceCount
 	}
 	return 0
 }
@@ -808,6 +851,9 @@ type BackupTaskSpec struct {
 	//	*BackupTaskSpec_PruneBefore
 	//	*BackupTaskSpec_Restore
 	//	*BackupTaskSpec_Generation
+	//	*BackupTaskSpec_CheckHistory
+	//	*BackupTaskSpec_CheckObjects
+	//	*BackupTaskSpec_Prune
 	Kind          isBackupTaskSpec_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -911,6 +957,33 @@ func (x *BackupTaskSpec) GetGeneration() *ArchiveGeneration {
 	return nil
 }
 
+func (x *BackupTaskSpec) GetCheckHistory() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*BackupTaskSpec_CheckHistory); ok {
+			return x.CheckHistory
+		}
+	}
+	return 0
+}
+
+func (x *BackupTaskSpec) GetCheckObjects() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*BackupTaskSpec_CheckObjects); ok {
+			return x.CheckObjects
+		}
+	}
+	return 0
+}
+
+func (x *BackupTaskSpec) GetPrune() *CompleteBase {
+	if x != nil {
+		if x, ok := x.Kind.(*BackupTaskSpec_Prune); ok {
+			return x.Prune
+		}
+	}
+	return nil
+}
+
 type isBackupTaskSpec_Kind interface {
 	isBackupTaskSpec_Kind()
 }
@@ -929,7 +1002,7 @@ type BackupTaskSpec_Base struct {
 }
 
 type BackupTaskSpec_PruneBefore struct {
-	// Deletes the generations with lower IDs.
+	// prune with only a generation_id, from a node of format version 4.
 	PruneBefore int64 `protobuf:"varint,5,opt,name=prune_before,json=pruneBefore,proto3,oneof"`
 }
 
@@ -940,6 +1013,22 @@ type BackupTaskSpec_Restore struct {
 type BackupTaskSpec_Generation struct {
 	// Writes the object that precedes all others of a generation.
 	Generation *ArchiveGeneration `protobuf:"bytes,7,opt,name=generation,proto3,oneof"`
+}
+
+type BackupTaskSpec_CheckHistory struct {
+	// A node of format version 4 fails the following, which then move to another.
+	// Compares what the destination has above the progress of this generation with the cluster's history.
+	CheckHistory int64 `protobuf:"varint,8,opt,name=check_history,json=checkHistory,proto3,oneof"`
+}
+
+type BackupTaskSpec_CheckObjects struct {
+	// Repeatedly lists the objects up to the progress of this generation.
+	CheckObjects int64 `protobuf:"varint,9,opt,name=check_objects,json=checkObjects,proto3,oneof"`
+}
+
+type BackupTaskSpec_Prune struct {
+	// Deletes the earlier generations if this base copy can be restored.
+	Prune *CompleteBase `protobuf:"bytes,10,opt,name=prune,proto3,oneof"`
 }
 
 func (*BackupTaskSpec_Probe) isBackupTaskSpec_Kind() {}
@@ -953,6 +1042,12 @@ func (*BackupTaskSpec_PruneBefore) isBackupTaskSpec_Kind() {}
 func (*BackupTaskSpec_Restore) isBackupTaskSpec_Kind() {}
 
 func (*BackupTaskSpec_Generation) isBackupTaskSpec_Kind() {}
+
+func (*BackupTaskSpec_CheckHistory) isBackupTaskSpec_Kind() {}
+
+func (*BackupTaskSpec_CheckObjects) isBackupTaskSpec_Kind() {}
+
+func (*BackupTaskSpec_Prune) isBackupTaskSpec_Kind() {}
 
 // Archives the changes of a shard above timestamp, without end.
 type ArchiveLogTask struct {
@@ -1469,7 +1564,14 @@ type BackupTaskState struct {
 	Base    *BaseCopy              `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
 	Restore *RestoreTotals         `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The latest BackupTask.max_timestamp.
-	MaxTimestamp  int64 `protobuf:"varint,6,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	MaxTimestamp int64 `protobuf:"varint,6,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	// A node of format version 4 leaves the following unset.
+	// Increases while the task advances.
+	StepCount uint64 `protobuf:"varint,7,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
+	// Set once a check has been able to list the destination.
+	HasListed bool `protobuf:"varint,8,opt,name=has_listed,json=hasListed,proto3" json:"has_listed,omitempty"`
+	// The node's clamped clock, also in the answer for an unknown task.
+	NodeTime      int64 `protobuf:"varint,9,opt,name=node_time,json=nodeTime,proto3" json:"node_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1644,27 @@ func (x *BackupTaskState) GetRestore() *RestoreTotals {
 func (x *BackupTaskState) GetMaxTimestamp() int64 {
 	if x != nil {
 		return x.MaxTimestamp
+	}
+	return 0
+}
+
+func (x *BackupTaskState) GetStepCount() uint64 {
+	if x != nil {
+		return x.StepCount
+	}
+	return 0
+}
+
+func (x *BackupTaskState) GetHasListed() bool {
+	if x != nil {
+		return x.HasListed
+	}
+	return false
+}
+
+func (x *BackupTaskState) GetNodeTime() int64 {
+	if x != nil {
+		return x.NodeTime
 	}
 	return 0
 }
@@ -1647,7 +1770,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x06pieces\x18\x02 \x03(\v2\x14.handoffdb.BasePieceR\x06pieces\x12\x19\n" +
 	"\bnext_key\x18\x03 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\xf8\x02\n" +
+	"isComplete\"\xe6\x03\n" +
 	"\rArchiveRecord\x126\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.handoffdb.ArchiveLocationR\blocation\x12\x1d\n" +
 	"\n" +
@@ -1659,11 +1782,19 @@ const file_archive_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\v2\x1c.handoffdb.ArchiveGenerationR\n" +
 	"generation\x12-\n" +
 	"\x05bases\x18\a \x03(\v2\x17.handoffdb.CompleteBaseR\x05bases\x124\n" +
-	"\bprevious\x18\b \x01(\v2\x18.handoffdb.ShardProgressR\bprevious\"j\n" +
+	"\bprevious\x18\b \x01(\v2\x18.handoffdb.ShardProgressR\bprevious\x12>\n" +
+	"\vpredecessor\x18\t \x01(\v2\x1c.handoffdb.ArchiveGenerationR\vpredecessor\x12,\n" +
+	"\x12last_generation_id\x18\n" +
+	" \x01(\x03R\x10lastGenerationId\"\xd5\x01\n" +
 	"\fCompleteBase\x12#\n" +
 	"\rgeneration_id\x18\x01 \x01(\x03R\fgenerationId\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x06R\x06feedId\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"h\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12'\n" +
+	"\x0fstart_timestamp\x18\x04 \x01(\x03R\x0estartTimestamp\x12\x1f\n" +
+	"\vshard_count\x18\x05 \x01(\rR\n" +
+	"shardCount\x12\x1f\n" +
+	"\vpiece_count\x18\x06 \x01(\x04R\n" +
+	"pieceCount\"h\n" +
 	"\x0fArchiveProgress\x12#\n" +
 	"\rgeneration_id\x18\x01 \x01(\x03R\fgenerationId\x120\n" +
 	"\x06shards\x18\x02 \x03(\v2\x18.handoffdb.ShardProgressR\x06shards\"\xe3\x01\n" +
@@ -1681,7 +1812,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x19.handoffdb.BackupTaskSpecR\x04spec\x12\x1f\n" +
 	"\vis_canceled\x18\x03 \x01(\bR\n" +
 	"isCanceled\x12#\n" +
-	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xe9\x02\n" +
+	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xe8\x03\n" +
 	"\x0eBackupTaskSpec\x126\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.handoffdb.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x05probe\x18\x02 \x01(\bH\x00R\x05probe\x12-\n" +
@@ -1691,7 +1822,11 @@ const file_archive_proto_rawDesc = "" +
 	"\arestore\x18\x06 \x01(\v2\x1d.handoffdb.ArchiveRestoreTaskH\x00R\arestore\x12>\n" +
 	"\n" +
 	"generation\x18\a \x01(\v2\x1c.handoffdb.ArchiveGenerationH\x00R\n" +
-	"generationB\x06\n" +
+	"generation\x12%\n" +
+	"\rcheck_history\x18\b \x01(\x03H\x00R\fcheckHistory\x12%\n" +
+	"\rcheck_objects\x18\t \x01(\x03H\x00R\fcheckObjects\x12/\n" +
+	"\x05prune\x18\n" +
+	" \x01(\v2\x17.handoffdb.CompleteBaseH\x00R\x05pruneB\x06\n" +
 	"\x04kind\"\x82\x01\n" +
 	"\x0eArchiveLogTask\x12<\n" +
 	"\n" +
@@ -1733,14 +1868,19 @@ const file_archive_proto_rawDesc = "" +
 	"\fRangeCopyRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\x87\x02\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xe2\x02\n" +
 	"\x0fBackupTaskState\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.handoffdb.BackupTaskPhaseR\x05phase\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12*\n" +
 	"\x03log\x18\x03 \x01(\v2\x18.handoffdb.ShardProgressR\x03log\x12'\n" +
 	"\x04base\x18\x04 \x01(\v2\x13.handoffdb.BaseCopyR\x04base\x122\n" +
 	"\arestore\x18\x05 \x01(\v2\x18.handoffdb.RestoreTotalsR\arestore\x12#\n" +
-	"\rmax_timestamp\x18\x06 \x01(\x03R\fmaxTimestamp\"\x9c\x01\n" +
+	"\rmax_timestamp\x18\x06 \x01(\x03R\fmaxTimestamp\x12\x1d\n" +
+	"\n" +
+	"step_count\x18\a \x01(\x04R\tstepCount\x12\x1d\n" +
+	"\n" +
+	"has_listed\x18\b \x01(\bR\thasListed\x12\x1b\n" +
+	"\tnode_time\x18\t \x01(\x03R\bnodeTime\"\x9c\x01\n" +
 	"\rRestoreTotals\x12'\n" +
 	"\x0fprocessed_bytes\x18\x01 \x01(\x03R\x0eprocessedBytes\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x03R\browCount\x12\x1b\n" +
@@ -1804,30 +1944,32 @@ var file_archive_proto_depIdxs = []int32{
 	3,  // 3: handoffdb.ArchiveRecord.generation:type_name -> handoffdb.ArchiveGeneration
 	7,  // 4: handoffdb.ArchiveRecord.bases:type_name -> handoffdb.CompleteBase
 	9,  // 5: handoffdb.ArchiveRecord.previous:type_name -> handoffdb.ShardProgress
-	9,  // 6: handoffdb.ArchiveProgress.shards:type_name -> handoffdb.ShardProgress
-	11, // 7: handoffdb.BackupTask.spec:type_name -> handoffdb.BackupTaskSpec
-	2,  // 8: handoffdb.BackupTaskSpec.location:type_name -> handoffdb.ArchiveLocation
-	12, // 9: handoffdb.BackupTaskSpec.log:type_name -> handoffdb.ArchiveLogTask
-	13, // 10: handoffdb.BackupTaskSpec.base:type_name -> handoffdb.ArchiveBaseTask
-	14, // 11: handoffdb.BackupTaskSpec.restore:type_name -> handoffdb.ArchiveRestoreTask
-	3,  // 12: handoffdb.BackupTaskSpec.generation:type_name -> handoffdb.ArchiveGeneration
-	3,  // 13: handoffdb.ArchiveLogTask.generation:type_name -> handoffdb.ArchiveGeneration
-	3,  // 14: handoffdb.ArchiveBaseTask.generation:type_name -> handoffdb.ArchiveGeneration
-	5,  // 15: handoffdb.ArchiveBaseTask.copy:type_name -> handoffdb.BaseCopy
-	15, // 16: handoffdb.ArchiveRestoreTask.spans:type_name -> handoffdb.LogSpan
-	16, // 17: handoffdb.ArchiveRestoreTask.step:type_name -> handoffdb.RestoreStep
-	0,  // 18: handoffdb.RestoreStep.action:type_name -> handoffdb.RestoreAction
-	17, // 19: handoffdb.RestoreStep.range_copy:type_name -> handoffdb.RangeCopy
-	19, // 20: handoffdb.RangeCopyRuns.runs:type_name -> handoffdb.RangeCopyRun
-	1,  // 21: handoffdb.BackupTaskState.phase:type_name -> handoffdb.BackupTaskPhase
-	9,  // 22: handoffdb.BackupTaskState.log:type_name -> handoffdb.ShardProgress
-	5,  // 23: handoffdb.BackupTaskState.base:type_name -> handoffdb.BaseCopy
-	21, // 24: handoffdb.BackupTaskState.restore:type_name -> handoffdb.RestoreTotals
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 6: handoffdb.ArchiveRecord.predecessor:type_name -> handoffdb.ArchiveGeneration
+	9,  // 7: handoffdb.ArchiveProgress.shards:type_name -> handoffdb.ShardProgress
+	11, // 8: handoffdb.BackupTask.spec:type_name -> handoffdb.BackupTaskSpec
+	2,  // 9: handoffdb.BackupTaskSpec.location:type_name -> handoffdb.ArchiveLocation
+	12, // 10: handoffdb.BackupTaskSpec.log:type_name -> handoffdb.ArchiveLogTask
+	13, // 11: handoffdb.BackupTaskSpec.base:type_name -> handoffdb.ArchiveBaseTask
+	14, // 12: handoffdb.BackupTaskSpec.restore:type_name -> handoffdb.ArchiveRestoreTask
+	3,  // 13: handoffdb.BackupTaskSpec.generation:type_name -> handoffdb.ArchiveGeneration
+	7,  // 14: handoffdb.BackupTaskSpec.prune:type_name -> handoffdb.CompleteBase
+	3,  // 15: handoffdb.ArchiveLogTask.generation:type_name -> handoffdb.ArchiveGeneration
+	3,  // 16: handoffdb.ArchiveBaseTask.generation:type_name -> handoffdb.ArchiveGeneration
+	5,  // 17: handoffdb.ArchiveBaseTask.copy:type_name -> handoffdb.BaseCopy
+	15, // 18: handoffdb.ArchiveRestoreTask.spans:type_name -> handoffdb.LogSpan
+	16, // 19: handoffdb.ArchiveRestoreTask.step:type_name -> handoffdb.RestoreStep
+	0,  // 20: handoffdb.RestoreStep.action:type_name -> handoffdb.RestoreAction
+	17, // 21: handoffdb.RestoreStep.range_copy:type_name -> handoffdb.RangeCopy
+	19, // 22: handoffdb.RangeCopyRuns.runs:type_name -> handoffdb.RangeCopyRun
+	1,  // 23: handoffdb.BackupTaskState.phase:type_name -> handoffdb.BackupTaskPhase
+	9,  // 24: handoffdb.BackupTaskState.log:type_name -> handoffdb.ShardProgress
+	5,  // 25: handoffdb.BackupTaskState.base:type_name -> handoffdb.BaseCopy
+	21, // 26: handoffdb.BackupTaskState.restore:type_name -> handoffdb.RestoreTotals
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1843,6 +1985,9 @@ func file_archive_proto_init() {
 		(*BackupTaskSpec_PruneBefore)(nil),
 		(*BackupTaskSpec_Restore)(nil),
 		(*BackupTaskSpec_Generation)(nil),
+		(*BackupTaskSpec_CheckHistory)(nil),
+		(*BackupTaskSpec_CheckObjects)(nil),
+		(*BackupTaskSpec_Prune)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

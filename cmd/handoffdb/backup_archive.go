@@ -153,7 +153,7 @@ func newArchiveFields(status *admin.BackupStatus) archiveFields {
 		}
 	}
 	if record.IsRunning {
-		fields.LagSeconds, fields.IsCopyingBase, fields.Error = new(status.GetLag(time.Now()).Seconds()), !status.HasCurrentBase(), status.GetError()
+		fields.LagSeconds, fields.IsCopyingBase, fields.Error = new(status.GetLag().Seconds()), !status.HasCurrentBase(), status.GetError()
 	} else {
 		fields.State = "stopped"
 	}

@@ -71,6 +71,8 @@ type BackupStatus struct {
 	Shards []*api.ShardProgress
 	// LastBackupTimestamp is that of the latest full backup or base copy, or 0.
 	LastBackupTimestamp int64
+	// Time is the present for the lag and the age. In a node it is the clamped clock.
+	Time int64
 }
 
 // GetBackupStatus needs only the metadata partition.
@@ -84,6 +86,7 @@ func (a *Admin) GetBackupStatus(ctx context.Context) (*BackupStatus, error) {
 			return nil, err
 		}
 	}
+	status.Time = a.platform.GetWallTime()
 	generation := status.Record.Generation
 	if status.LastBackupTimestamp = last.Timestamp; progress.GenerationId == generation.GetId() {
 		status.Shards = progress.Shards
@@ -129,8 +132,13 @@ func (s *BackupStatus) GetRestorable() *api.ShardProgress {
 }
 
 // GetLag returns the period whose commits a restore could lack. Before the first base copy it counts from the start.
-func (s *BackupStatus) GetLag(now time.Time) time.Duration {
-	return max(now.Sub(time.Unix(0, s.GetRestorable().GetCompleteTime())), 0)
+func (s *BackupStatus) GetLag() time.Duration {
+	return time.Duration(max(s.Time-s.GetRestorable().GetCompleteTime(), 0))
+}
+
+// GetBackupAge returns the time since LastBackupTimestamp.
+func (s *BackupStatus) GetBackupAge() time.Duration {
+	return time.Duration(max(s.Time-s.LastBackupTimestamp, 0))
 }
 
 // GetError returns the failure of some shard that has not made progress since, or "".

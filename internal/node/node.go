@@ -231,6 +231,9 @@ func (n *Node) GetMetrics() *metrics.Counters { return n.metrics }
 // GetClockOffset returns how far the node's wall clock is ahead of the median of the nodes' clocks.
 func (n *Node) GetClockOffset() time.Duration { return n.wallClock.GetOffset() }
 
+// GetClampedTime returns the wall time that the node gives to commits. It is safe for concurrent use.
+func (n *Node) GetClampedTime() int64 { return n.wallClock.GetTime() }
+
 func (n *Node) tick() {
 	if n.isExcluded() {
 		return

@@ -11,12 +11,14 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // prepareBackups precedes the first request. It deletes the temporary files of the previous process.
 func (s *Server) prepareBackups() error {
-	s.backupTasks.Execute = s.executeBackupTask
+	s.archiver.Clock = clampedPlatform{platform.FromContext(context.Background()), s}
+	s.backupTasks.Execute, s.backupTasks.GetTime = s.executeBackupTask, s.archiver.Clock.GetWallTime
 	s.archiver.NodeID, s.archiver.GetCluster, s.archiver.Logger = s.config.Node.Node.Id, s.consoleAdmin.get, s.logger
 	s.archiver.IsActive = func() bool {
 		return s.node.IsMetadataLeader() && format.IsActive(format.ChangeFeeds, s.node.GetFormatVersion())
@@ -41,8 +43,8 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 	if connections.Database, err = s.gatewayClient.get(ctx); err != nil {
 		return err
 	}
-	// The log must keep up in an overload too.
-	if spec.GetLog() == nil {
+	// The log must keep up in an overload too, and relies on the checks.
+	if spec.GetLog() == nil && spec.GetCheckHistory() == 0 && spec.GetCheckObjects() == 0 {
 		ctx = api.WithPriority(ctx, api.PriorityBatch)
 	}
 	if task := spec.GetRestore(); task != nil {
@@ -54,7 +56,18 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 			report(func(state *api.BackupTaskState) { state.Restore = totals })
 		})
 	}
-	destination, err := archive.OpenForWriting(ctx, spec.Location, scratchPath, connections.Cluster.GetClusterIdentity())
+	identity := connections.Cluster.GetClusterIdentity()
+	if generationID := spec.GetCheckObjects(); generationID != 0 {
+		checker := archiver.ObjectChecker{Cluster: connections.Cluster, Logger: s.logger, OpenDestination: func(ctx context.Context) (*archive.Archive, error) {
+			return archive.OpenInUse(ctx, spec.Location, scratchPath, identity)
+		}}
+		return checker.ExecuteTask(ctx, generationID, report)
+	}
+	openDestination := archive.OpenForWriting
+	if spec.GetCheckHistory() != 0 {
+		openDestination = archive.OpenInUse
+	}
+	destination, err := openDestination(ctx, spec.Location, scratchPath, identity)
 	if err != nil {
 		return err
 	}
@@ -69,7 +82,11 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 		copier := archiver.BaseCopier{Cluster: connections.Cluster, Database: connections.Database, Destination: destination, CountCommits: s.countCommits}
 		return copier.ExecuteTask(ctx, kind.Base, report)
 	case *api.BackupTaskSpec_PruneBefore:
-		return destination.DeleteGenerationsBefore(ctx, kind.PruneBefore)
+		return destination.DeleteGenerationsBefore(ctx, &api.CompleteBase{GenerationId: kind.PruneBefore})
+	case *api.BackupTaskSpec_Prune:
+		return destination.DeleteGenerationsBefore(ctx, kind.Prune)
+	case *api.BackupTaskSpec_CheckHistory:
+		return archiver.ExecuteHistoryCheck(ctx, connections.Cluster, destination, kind.CheckHistory)
 	}
 	return errors.New("task has no known kind")
 }

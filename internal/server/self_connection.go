@@ -67,9 +67,10 @@ func (c *selfConnection[T]) retireLocked() {
 }
 
 // newSelfContext makes a client reach the node on loopback. Behind NAT or a firewall, a node
-// may be unable to dial its own advertised address.
+// may be unable to dial its own advertised address. The client also gets the node's clamped clock.
 func (s *Server) newSelfContext(ctx context.Context) context.Context {
-	return platform.NewRedirectingContext(ctx, s.config.Node.Node.Address, s.loopbackAddress)
+	redirecting := platform.FromContext(platform.NewRedirectingContext(ctx, s.config.Node.Node.Address, s.loopbackAddress))
+	return platform.NewContext(ctx, clampedPlatform{redirecting, s})
 }
 
 func (s *Server) getSelfConfig() client.Config {

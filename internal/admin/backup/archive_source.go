@@ -151,7 +151,7 @@ func (s *archiveSource) selectRunner(ctx context.Context, step *api.RestoreStep)
 		return nil, 0, fmt.Errorf("the nodes cannot restore an archive; see --local: %w", err)
 	}
 	nodeIDs, err := tasks.ListNodeIDs(ctx, routes)
-	dispatcher := tasks.NewDispatcher(routes, admin.NodeTimeout)
+	dispatcher := tasks.NewDispatcher(s.Cluster, admin.NodeTimeout)
 	return func(ctx context.Context, shard int, task *api.ArchiveRestoreTask, handleTotals func(*api.RestoreTotals)) error {
 		failureCount := 0
 		err := dispatcher.RunTask(ctx, nodeIDs, tasks.Task{

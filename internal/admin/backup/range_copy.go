@@ -66,10 +66,9 @@ func executeRun(ctx context.Context, connections Connections, opened source, ste
 
 // stopEarlierCopies cancels their tasks first, since a batch that waits for a row's lock holds that of the fence.
 func stopEarlierCopies(ctx context.Context, connections Connections) error {
-	routes := connections.Cluster.GetRouter()
-	nodeIDs, err := tasks.ListNodeIDs(ctx, routes)
+	nodeIDs, err := tasks.ListNodeIDs(ctx, connections.Cluster.GetRouter())
 	if err == nil {
-		err = tasks.NewDispatcher(routes, admin.NodeTimeout).CancelRangeCopies(ctx, nodeIDs)
+		err = tasks.NewDispatcher(connections.Cluster, admin.NodeTimeout).CancelRangeCopies(ctx, nodeIDs)
 	}
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ type catalog struct {
 	err     error
 }
 
-// backupView holds ages by the clock of the serving node.
+// backupView holds ages by the clamped clock of the serving node.
 type backupView struct {
 	// AgeSeconds is nil if the cluster knows of no backup.
 	AgeSeconds *float64 `json:"age_s"`
@@ -61,17 +61,17 @@ func (c *console) pollCatalog(overview *admin.Overview) {
 }
 
 // getBackupView returns nil while the backups are unknown.
-func (c catalog) getBackupView(now time.Time) *backupView {
+func (c catalog) getBackupView() *backupView {
 	if c.backups == nil {
 		return nil
 	}
 	result := &backupView{IsArchiving: c.backups.Record.IsRunning}
-	if timestamp := c.backups.LastBackupTimestamp; timestamp != 0 {
-		result.AgeSeconds = new(max(now.Sub(time.Unix(0, timestamp)), 0).Seconds())
+	if c.backups.LastBackupTimestamp != 0 {
+		result.AgeSeconds = new(c.backups.GetBackupAge().Seconds())
 	}
 	if result.IsArchiving {
 		if result.ArchiveError = c.backups.GetError(); c.backups.GetLastBase() != nil {
-			result.ArchiveLagSeconds = new(c.backups.GetLag(now).Seconds())
+			result.ArchiveLagSeconds = new(c.backups.GetLag().Seconds())
 		}
 	}
 	return result

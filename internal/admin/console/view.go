@@ -125,7 +125,7 @@ func (m *model) getView(selection selection) *view {
 		AgeMilliseconds: time.Since(m.time).Milliseconds(), Metadata: m.newPartitionView(m.overview.Metadata, ""), PartitionCount: len(partitions),
 		PageSize: pageSize, Partitions: []partitionView{}, Samples: m.timeline.listSamples(), Changes: append([]leaderChange{}, m.changes...),
 		BusiestPartition: m.findBusiestPartition(), BusiestKey: m.findBusiestKey(), RequestedKey: m.findRequestedKey(),
-		Backup: m.catalog.getBackupView(time.Now()), Feeds: m.catalog.listFeedViews(m.overview.Diagnostics.GetFeedLags()),
+		Backup: m.catalog.getBackupView(), Feeds: m.catalog.listFeedViews(m.overview.Diagnostics.GetFeedLags()),
 		SelectedNodeID: selection.nodeID, SelectionError: strings.Join(selection.errors, "; "),
 	}
 	if m.catalog.err != nil {

@@ -1,8 +1,6 @@
 package exporter
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/handoffdb/handoffdb/internal/admin"
@@ -15,9 +13,9 @@ var (
 
 func collectBackups(output chan<- prometheus.Metric, status *admin.BackupStatus) {
 	if status.LastBackupTimestamp != 0 {
-		output <- prometheus.MustNewConstMetric(backupAgeGauge, prometheus.GaugeValue, max(time.Since(time.Unix(0, status.LastBackupTimestamp)), 0).Seconds())
+		output <- prometheus.MustNewConstMetric(backupAgeGauge, prometheus.GaugeValue, status.GetBackupAge().Seconds())
 	}
 	if status.Record.IsRunning {
-		output <- prometheus.MustNewConstMetric(archiveLagGauge, prometheus.GaugeValue, status.GetLag(time.Now()).Seconds())
+		output <- prometheus.MustNewConstMetric(archiveLagGauge, prometheus.GaugeValue, status.GetLag().Seconds())
 	}
 }

@@ -105,7 +105,7 @@ func Initialize(ctx context.Context, location *api.ArchiveLocation, identity api
 	if err != nil {
 		return err
 	}
-	names, err := a.store.List(ctx, "")
+	names, err := a.store.List(ctx, "", "")
 	if err != nil {
 		return err
 	}
@@ -120,6 +120,24 @@ func Initialize(ctx context.Context, location *api.ArchiveLocation, identity api
 	if err := a.store.Initialize(); err != nil || !needsLabel {
 		return err
 	}
+	return a.writeLabel(ctx, location, identity)
+}
+
+// OpenInUse is OpenForWriting for the destination of a running archive. It replaces a lost label, which fails
+// in a directory whose file system is not mounted.
+func OpenInUse(ctx context.Context, location *api.ArchiveLocation, scratchDirectory string, identity api.ClusterIdentity) (*Archive, error) {
+	a, openErr := OpenForWriting(ctx, location, scratchDirectory, identity)
+	if !errors.Is(openErr, fs.ErrNotExist) {
+		return a, openErr
+	}
+	a, err := newArchive(location, scratchDirectory)
+	if err != nil || a.writeLabel(ctx, location, identity) != nil {
+		return nil, openErr
+	}
+	return OpenForWriting(ctx, location, scratchDirectory, identity)
+}
+
+func (a *Archive) writeLabel(ctx context.Context, location *api.ArchiveLocation, identity api.ClusterIdentity) error {
 	upload, err := a.store.StartUpload()
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@
 //	G/base/S/TIMESTAMP-RANDOM           a piece: the rows of one key range at one timestamp, as puts
 //	G/manifests/S-TIMESTAMP-RANDOM      an api.BaseCopy, written after its pieces, with their highest timestamp
 //	G/log/S/AFTER-UNTIL                 the change records of a shard in (AFTER, UNTIL]
+//	G/digests/S/UNTIL-AFTER-DIGEST      an empty object, written before that log object, with the hash of its commits
 //	G/ends/TIMESTAMP                    the archive was stopped, and was complete up to that timestamp
 //
 // G is a generation, and S one of the shards into which it divides the key space. Each generation plans its
@@ -13,6 +14,8 @@
 //
 // Invariant: the name of an object determines its meaning, whoever wrote it and when. Two nodes may therefore
 // write one shard at once. Its log objects then overlap, and a reader takes each timestamp from one of them.
+// That requires one history per feed, which package archiver checks with the digests. A restore ignores them, and
+// nodes of format version 4 write none.
 //
 // The rows at a timestamp T are those of a piece, after the changes above the piece's timestamp and up to T.
 // A base copy therefore needs no common snapshot, and can be restored from its highest timestamp on.

@@ -18,8 +18,11 @@ const (
 	baseDirectory     = "base"
 	manifestDirectory = "manifests"
 	logDirectory      = "log"
+	digestDirectory   = "digests"
 	endDirectory      = "ends"
 	probeDirectory    = "probes"
+	// maxShardCount bounds what the name of a foreign file can allocate.
+	maxShardCount = 1 << 20
 )
 
 // formatNumber sorts like its argument.
@@ -116,7 +119,7 @@ func (a *Archive) ReadPiece(ctx context.Context, piece *api.BasePiece, visit fun
 
 // listNumbers returns, in ascending order, the names in directory that begin with count numbers.
 func (a *Archive) listNumbers(ctx context.Context, directory string, count int, visit func(name string, numbers []int64)) error {
-	names, err := a.store.List(ctx, directory)
+	names, err := a.store.List(ctx, directory, "")
 	for _, name := range names {
 		if numbers, ok := parseNumbers(name, count); ok {
 			visit(path.Join(directory, name), numbers)
@@ -125,18 +128,38 @@ func (a *Archive) listNumbers(ctx context.Context, directory string, count int, 
 	return err
 }
 
-// DeleteGenerationsBefore deletes the oldest first.
-func (a *Archive) DeleteGenerationsBefore(ctx context.Context, generationID int64) error {
-	var directories []string
-	err := a.listNumbers(ctx, "", 1, func(name string, numbers []int64) {
-		if numbers[0] < generationID && name == formatNumber(numbers[0]) {
-			directories = append(directories, name)
+// ListGenerationIDs returns them in ascending order.
+func (a *Archive) ListGenerationIDs(ctx context.Context) (ids []int64, err error) {
+	err = a.listNumbers(ctx, "", 1, func(name string, numbers []int64) {
+		if name == formatNumber(numbers[0]) {
+			ids = append(ids, numbers[0])
 		}
 	})
-	for index := 0; index < len(directories) && err == nil; index++ {
+	return ids, err
+}
+
+// listManifests returns the earliest manifest of each shard, or "", and the highest of their timestamps.
+func (a *Archive) listManifests(ctx context.Context, generationID int64, shardCount int) (names []string, timestamp int64, err error) {
+	names = make([]string, shardCount)
+	err = a.listNumbers(ctx, path.Join(formatNumber(generationID), manifestDirectory), 2, func(name string, numbers []int64) {
+		if shard := numbers[0]; shard < int64(shardCount) && names[shard] == "" {
+			names[shard], timestamp = name, max(timestamp, numbers[1])
+		}
+	})
+	return names, timestamp, err
+}
+
+// DeleteGenerationsBefore deletes the oldest first, and none unless base passes CheckBase.
+func (a *Archive) DeleteGenerationsBefore(ctx context.Context, base *api.CompleteBase) error {
+	ids, err := a.ListGenerationIDs(ctx)
+	if err != nil || len(ids) == 0 || ids[0] >= base.GenerationId {
+		return err
+	}
+	err = a.CheckBase(ctx, base, 0)
+	for index := 0; index < len(ids) && ids[index] < base.GenerationId && err == nil; index++ {
 		// Without its manifests, a partly deleted generation is never chosen for a restore.
-		if err = a.store.DeleteTree(ctx, path.Join(directories[index], manifestDirectory)); err == nil {
-			err = a.store.DeleteTree(ctx, directories[index])
+		if err = a.store.DeleteTree(ctx, path.Join(formatNumber(ids[index]), manifestDirectory)); err == nil {
+			err = a.store.DeleteTree(ctx, formatNumber(ids[index]))
 		}
 	}
 	return err

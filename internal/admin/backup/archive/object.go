@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
 )
@@ -106,6 +107,7 @@ func (w *Writer) Commit(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	defer activity.RecordStep(ctx)
 	return w.upload.Commit(ctx, name)
 }
 
@@ -154,6 +156,7 @@ func (a *Archive) readBlocks(ctx context.Context, name string, visit func(block 
 	source := &failureRecorder{Reader: content}
 	var visitErr error
 	err = a.decodeBlocks(source, name, func(block []byte) error {
+		activity.RecordStep(ctx)
 		visitErr = cmp.Or(ctx.Err(), visit(block))
 		return visitErr
 	})

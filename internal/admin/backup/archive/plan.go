@@ -53,14 +53,13 @@ type generation struct {
 	manifestNames []string
 	// logEnd is where the first shard's log ends or has a gap. expectedEnd shows how far it once reached.
 	logEnd, expectedEnd int64
-	shardLogEnds        []int64
 }
 
 // PlanRestore returns how to restore timestamp. For 0 that is the latest restorable one, unless the
 // archive shows that it has had later commits.
 func (a *Archive) PlanRestore(ctx context.Context, timestamp int64) (*Plan, error) {
-	var ids []int64
-	if err := a.listNumbers(ctx, "", 1, func(_ string, numbers []int64) { ids = append(ids, numbers[0]) }); err != nil {
+	ids, err := a.ListGenerationIDs(ctx)
+	if err != nil {
 		return nil, err
 	}
 	var later []*generation
@@ -138,12 +137,8 @@ func (a *Archive) loadGeneration(ctx context.Context, id int64) (*generation, er
 
 func (a *Archive) listGeneration(ctx context.Context, description *api.ArchiveGeneration) (*generation, error) {
 	g, directory := &generation{ArchiveGeneration: description, logEnd: math.MaxInt64}, formatNumber(description.Id)
-	g.manifestNames = make([]string, len(g.ShardStarts))
-	err := a.listNumbers(ctx, path.Join(directory, manifestDirectory), 2, func(name string, numbers []int64) {
-		if shard := numbers[0]; shard < int64(len(g.manifestNames)) && g.manifestNames[shard] == "" {
-			g.manifestNames[shard], g.baseTimestamp = name, max(g.baseTimestamp, numbers[1])
-		}
-	})
+	var err error
+	g.manifestNames, g.baseTimestamp, err = a.listManifests(ctx, g.Id, len(g.ShardStarts))
 	if slices.Contains(g.manifestNames, "") {
 		g.baseTimestamp = 0
 	}
@@ -167,7 +162,6 @@ func (a *Archive) listGeneration(ctx context.Context, description *api.ArchiveGe
 	lastTimestamp := int64(math.MaxInt64)
 	for _, log := range logs {
 		g.logEnd, lastTimestamp = min(g.logEnd, log.end), min(lastTimestamp, log.lastTimestamp)
-		g.shardLogEnds = append(g.shardLogEnds, log.end)
 	}
 	g.expectedEnd = max(g.expectedEnd, lastTimestamp)
 	return g, err

@@ -2,6 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"path"
 	"slices"
 	"sync/atomic"
 
@@ -10,6 +13,12 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
+// The checks of this file only list objects, since the nodes have no secret key. They miss damaged content, and
+// a piece that a failed task has left can hide a lost one.
+
+// ErrLostObject reports that the destination lacks an object that the cluster counts as written.
+var ErrLostObject = errors.New("destination has lost objects")
+
 // HasStarted reports whether shards count an object as written. WriteGeneration has then succeeded too.
 func HasStarted(description *api.ArchiveGeneration, shards []*api.ShardProgress) bool {
 	return slices.ContainsFunc(shards, func(progress *api.ShardProgress) bool {
@@ -17,30 +26,86 @@ func HasStarted(description *api.ArchiveGeneration, shards []*api.ShardProgress)
 	})
 }
 
-// HasProgress reports whether the destination lists the objects that shards count as written. It needs no
-// secret key, so it only counts the pieces, and one that a failed task has left can hide a lost one.
-func (a *Archive) HasProgress(ctx context.Context, description *api.ArchiveGeneration, shards []*api.ShardProgress) (bool, error) {
-	names, err := a.store.List(ctx, formatNumber(description.Id))
-	if err != nil || HasStarted(description, shards) && !slices.Contains(names, generationName) {
-		return false, err
+// CheckProgress returns ErrLostObject unless the destination lists the objects that shards count as written.
+func (a *Archive) CheckProgress(ctx context.Context, description *api.ArchiveGeneration, shards []*api.ShardProgress) error {
+	if !HasStarted(description, shards) {
+		return nil
 	}
-	listed, err := a.listGeneration(ctx, description)
+	return a.checkShards(ctx, description.Id, description.StartTimestamp, shards, 0)
+}
+
+// CheckBase returns ErrLostObject unless the destination lists all that a restore from base needs, up to its own
+// timestamp and up to until. It takes the fields that base lacks from the listing.
+func (a *Archive) CheckBase(ctx context.Context, base *api.CompleteBase, until int64) error {
+	shardCount, directory := max(int64(base.ShardCount), 1), formatNumber(base.GenerationId)
+	for _, name := range []string{logDirectory, baseDirectory} {
+		if err := a.listNumbers(ctx, path.Join(directory, name), 1, func(_ string, numbers []int64) { shardCount = max(shardCount, numbers[0]+1) }); err != nil {
+			return err
+		}
+	}
+	_, timestamp, err := a.listManifests(ctx, base.GenerationId, min(int(shardCount), maxShardCount))
 	if err != nil {
-		return false, err
+		return err
 	}
-	var lacksObjects atomic.Bool
+	start := base.StartTimestamp
+	if start == 0 {
+		start = base.GenerationId
+	}
+	expected := &api.ShardProgress{Timestamp: max(base.Timestamp, timestamp, until), BaseTimestamp: 1, CopiedPieceCount: 1}
+	return a.checkShards(ctx, base.GenerationId, start, slices.Repeat([]*api.ShardProgress{expected}, min(int(shardCount), maxShardCount)), base.PieceCount)
+}
+
+// checkShards lists no directory that may not exist yet, since an NFS client caches its absence.
+func (a *Archive) checkShards(ctx context.Context, generationID, start int64, shards []*api.ShardProgress, minPieceCount uint64) error {
+	directory := formatNumber(generationID)
+	if names, err := a.store.List(ctx, directory, ""); err != nil {
+		return err
+	} else if !slices.Contains(names, generationName) {
+		return fmt.Errorf("%w: %s is missing", ErrLostObject, path.Join(directory, generationName))
+	}
+	if slices.ContainsFunc(shards, func(progress *api.ShardProgress) bool { return progress.BaseTimestamp != 0 }) {
+		names, _, err := a.listManifests(ctx, generationID, len(shards))
+		if err != nil {
+			return err
+		}
+		for shard, progress := range shards {
+			if progress.BaseTimestamp != 0 && names[shard] == "" {
+				return fmt.Errorf("%w: %s has no manifest of shard %d", ErrLostObject, directory, shard)
+			}
+		}
+	}
+	var totalPieceCount atomic.Uint64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(listingParallelism)
 	for shard, progress := range shards {
-		group.Go(func() error {
-			var pieceCount uint64
-			err := a.listNumbers(ctx, getBaseDirectory(description.Id, uint32(shard)), 1, func(string, []int64) { pieceCount++ })
-			if pieceCount < progress.CopiedPieceCount || listed.shardLogEnds[shard] < progress.Timestamp || progress.BaseTimestamp != 0 && listed.manifestNames[shard] == "" {
-				lacksObjects.Store(true)
-			}
-			return err
-		})
+		if progress.CopiedPieceCount > 0 {
+			group.Go(func() error {
+				pieceCount, directory := uint64(0), getBaseDirectory(generationID, uint32(shard))
+				err := a.listNumbers(ctx, directory, 1, func(string, []int64) { pieceCount++ })
+				if totalPieceCount.Add(pieceCount); err == nil && pieceCount < progress.CopiedPieceCount {
+					return fmt.Errorf("%w: %s has %d pieces, expected %d", ErrLostObject, directory, pieceCount, progress.CopiedPieceCount)
+				}
+				return err
+			})
+		}
+		if progress.Timestamp > start {
+			group.Go(func() error {
+				log, err := a.listLog(ctx, generationID, uint32(shard), start)
+				if err == nil && log.end < progress.Timestamp {
+					return fmt.Errorf("%w: %s has a gap after %s", ErrLostObject, getLogDirectory(generationID, uint32(shard)), FormatTimestamp(log.end))
+				}
+				return err
+			})
+		}
 	}
-	err = group.Wait()
-	return err == nil && !lacksObjects.Load(), err
+	if err := group.Wait(); err != nil || totalPieceCount.Load() >= minPieceCount {
+		return err
+	}
+	return fmt.Errorf("%w: %s has %d pieces, expected %d", ErrLostObject, directory, totalPieceCount.Load(), minPieceCount)
+}
+
+// HasLogReached reports whether a shard has a log object that ends at or above timestamp.
+func (a *Archive) HasLogReached(ctx context.Context, description *api.ArchiveGeneration, shard uint32, timestamp int64) (bool, error) {
+	log, err := a.listLog(ctx, description.Id, shard, description.StartTimestamp)
+	return log.lastTimestamp >= timestamp, err
 }

@@ -10,12 +10,17 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 )
 
-// snapshotTimeout is how long a partition retains overwritten rows for a task whose node has died.
-const snapshotTimeout = time.Minute
+const (
+	// snapshotTimeout is how long a partition retains overwritten rows for a task whose node has died.
+	snapshotTimeout    = time.Minute
+	minLogPollInterval = 50 * time.Millisecond
+	maxLogPollInterval = 5 * time.Second
+)
 
 // BaseCopier executes the base tasks of a node.
 type BaseCopier struct {
@@ -40,7 +45,7 @@ func (c *BaseCopier) ExecuteTask(ctx context.Context, task *api.ArchiveBaseTask,
 	if len(base.Pieces) == 0 {
 		base.NextKey = bounds.Start
 	}
-	for pacer := newPacer(c.CountCommits); !base.IsComplete; {
+	for pacer := newPacer(c.Cluster.GetPlatform().GetMonotonicTime, c.CountCommits); !base.IsComplete; {
 		// The route only bounds the size of a piece, so it may be stale.
 		route, err := c.Cluster.LocateKey(ctx, base.NextKey)
 		if err != nil {
@@ -53,13 +58,27 @@ func (c *BaseCopier) ExecuteTask(ctx context.Context, task *api.ArchiveBaseTask,
 		}
 		base.Pieces, base.NextKey, base.IsComplete = append(base.Pieces, piece), end, string(end) == string(bounds.End)
 		if base.IsComplete {
-			if err := c.Destination.WriteManifest(ctx, task.Shard, base); err != nil {
+			if err := c.writeManifest(ctx, task, base); err != nil {
 				return err
 			}
 		}
 		report(func(state *api.BackupTaskState) { state.Base = proto.CloneOf(base) })
 	}
 	return nil
+}
+
+// writeManifest waits for the log, whose digests let ExecuteHistoryCheck find a piece with commits of a lost history.
+func (c *BaseCopier) writeManifest(ctx context.Context, task *api.ArchiveBaseTask, base *api.BaseCopy) error {
+	for interval := minLogPollInterval; ; interval = min(interval*5/4, maxLogPollInterval) {
+		if hasReached, err := c.Destination.HasLogReached(ctx, task.Generation, task.Shard, archive.GetBaseTimestamp(base)); err != nil {
+			return err
+		} else if hasReached {
+			return c.Destination.WriteManifest(ctx, task.Shard, base)
+		}
+		if err := c.Cluster.GetRouter().Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
 }
 
 func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.ArchiveBaseTask, start, end []byte) (*api.BasePiece, error) {
@@ -85,6 +104,7 @@ func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.Arc
 		if err != nil {
 			return nil, err
 		}
+		activity.RecordStep(ctx)
 		pacer.addBytes(len(row.Key) + len(row.Value))
 	}
 	snapshot.Close()

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -57,6 +58,7 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 			return err
 		}
 	}
+	now := c.getClusterTime(ctx)
 	err := c.Cluster.UpdateMessage(ctx, admin.ArchiveKey, record, func() error {
 		if err := checkDestination(); err != nil {
 			return err
@@ -68,7 +70,7 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 		// Initialize accepts another key only if the destination has lost its label.
 		if !proto.Equal(record.Location, location) {
 			record.Location, record.FeedName, record.Generation = location, newFeedName(), nil
-			forgetBases(record)
+			forgetBases(record, now)
 		}
 		configure(record)
 		record.IsRunning = true
@@ -84,9 +86,13 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 	return err
 }
 
-// forgetBases makes the archive count as not restorable until its next base copy.
-func forgetBases(record *api.ArchiveRecord) {
-	record.Bases, record.Previous = nil, &api.ShardProgress{CompleteTime: time.Now().UnixNano()}
+// getClusterTime returns the clamped clock of the metadata partition's leader, or else this process's clock.
+func (c *Controller) getClusterTime(ctx context.Context) int64 {
+	routes := c.Cluster.GetRouter()
+	request := &api.Request{Body: &api.Request_BackupTask{BackupTask: &api.BackupTask{}}}
+	// After a failure, the response has no time.
+	response, _ := routes.CallNode(ctx, routes.GetRoute(api.MetadataPartitionID).LeaderId, request, nodeTimeout)
+	return cmp.Or(response.GetBackupTaskState().GetNodeTime(), c.Cluster.GetPlatform().GetWallTime())
 }
 
 // replaceIncompleteGeneration starts a base copy if the destination lacks objects that status counts as written.
@@ -94,14 +100,11 @@ func (c *Controller) replaceIncompleteGeneration(ctx context.Context, status *ad
 	if !status.Record.IsRunning || status.Record.Generation == nil {
 		return false, nil
 	}
-	destination, err := archive.Open(ctx, status.Record.Location, "")
-	if err != nil {
-		return false, err
+	openDestination := func(ctx context.Context) (*archive.Archive, error) {
+		return archive.Open(ctx, status.Record.Location, "")
 	}
-	if isComplete, err := destination.HasProgress(ctx, status.Record.Generation, status.Shards); err != nil || isComplete {
-		return false, err
-	}
-	return true, startGeneration(ctx, c.Cluster, status, forgetBases)
+	loss, err := replaceLostObjects(ctx, c.Cluster, openDestination, status)
+	return loss != nil, err
 }
 
 // probeNodes checks that every reachable node can write to the destination.
@@ -110,13 +113,13 @@ func (c *Controller) probeNodes(ctx context.Context, location *api.ArchiveLocati
 	if err != nil {
 		return err
 	}
-	dispatcher := tasks.NewDispatcher(c.Cluster.GetRouter(), nodeTimeout)
+	dispatcher := tasks.NewDispatcher(c.Cluster, nodeTimeout)
 	spec := &api.BackupTaskSpec{Location: location, Kind: &api.BackupTaskSpec_Probe{Probe: true}}
 	var group errgroup.Group
 	group.SetLimit(probeParallelism)
 	for _, nodeID := range nodeIDs {
 		group.Go(func() error {
-			err := dispatcher.RunOnNode(ctx, nodeID, tasks.Task{ID: rand.Text(), NewSpec: func() *api.BackupTaskSpec { return spec }})
+			err := dispatcher.RunOnNode(ctx, nodeID, tasks.Task{ID: rand.Text(), StallTimeout: slowStallTimeout, NewSpec: func() *api.BackupTaskSpec { return spec }})
 			if err == nil || errors.Is(err, tasks.ErrUnreachable) {
 				return nil
 			} else if tasks.IsRefusal(err) {
@@ -139,6 +142,7 @@ func (c *Controller) GetStatus(ctx context.Context) (*admin.BackupStatus, error)
 	case status.Record.Location.Destination != c.Location.Destination:
 		return nil, fmt.Errorf("the cluster's archive is %s, not %s", status.Record.Location.Destination, c.Location.Destination)
 	}
+	status.Time = c.getClusterTime(ctx)
 	return status, nil
 }
 

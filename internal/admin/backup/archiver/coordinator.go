@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
 const (
@@ -31,7 +32,9 @@ type Coordinator struct {
 	NodeID     uint64
 	IsActive   func() bool
 	GetCluster func(context.Context) (*admin.Admin, error)
-	Logger     *slog.Logger
+	// Clock has the node's clamped time.
+	Clock  platform.Platform
+	Logger *slog.Logger
 
 	status atomic.Pointer[admin.BackupStatus]
 	// supervisor is nil without a running generation.
@@ -39,12 +42,19 @@ type Coordinator struct {
 	// prunedID is the highest generation before which the supervisor has pruned.
 	prunedID        int64
 	isMaintaining   atomic.Bool
-	lastCleanupTime time.Time
+	nextCleanupTime time.Duration
 	warnings        rate.Sometimes
 }
 
 // GetStatus returns the latest stored status, or nil unless the Coordinator is active. It is safe for concurrent use.
-func (c *Coordinator) GetStatus() *admin.BackupStatus { return c.status.Load() }
+func (c *Coordinator) GetStatus() *admin.BackupStatus {
+	status := c.status.Load()
+	if status != nil {
+		status = new(*status)
+		status.Time = c.Clock.GetWallTime()
+	}
+	return status
+}
 
 // Run never returns.
 func (c *Coordinator) Run() {
@@ -106,12 +116,12 @@ func (c *Coordinator) executeRound(ctx context.Context) error {
 // startMaintenance executes, in the background, the steps that need every partition.
 func (c *Coordinator) startMaintenance(cluster *admin.Admin, status *admin.BackupStatus) {
 	record := status.Record
-	isBaseDue := status.HasCurrentBase() && record.BaseInterval > 0 && time.Now().UnixNano()-status.GetLastBase().Timestamp >= record.BaseInterval
+	isBaseDue := status.HasCurrentBase() && record.BaseInterval > 0 && getArchivedTime(status)-status.GetLastBase().Timestamp >= record.BaseInterval
 	needsGeneration := record.IsRunning && (record.Generation == nil || isBaseDue)
-	if !needsGeneration && time.Since(c.lastCleanupTime) < cleanupInterval || c.isMaintaining.Swap(true) {
+	if !needsGeneration && c.Clock.GetMonotonicTime() < c.nextCleanupTime || c.isMaintaining.Swap(true) {
 		return
 	}
-	c.lastCleanupTime = time.Now()
+	c.nextCleanupTime = c.Clock.GetMonotonicTime() + cleanupInterval
 	go func() {
 		defer c.isMaintaining.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), maintenanceTimeout)
@@ -136,29 +146,30 @@ func (c *Coordinator) storeProgress(ctx context.Context, cluster *admin.Admin, s
 	}
 	if base := findCompleteBase(&status); base != nil && !status.HasCurrentBase() {
 		c.Logger.Info("base copy is complete", "destination", record.Location.Destination, "generation", base.GenerationId)
-		return errors.Join(cluster.RecordBackup(ctx, min(base.Timestamp, time.Now().UnixNano())), updateRecord(ctx, cluster, record, func(record *api.ArchiveRecord) {
-			record.Bases = append(record.Bases[max(findOldestNeededBase(record), len(record.Bases)-maxBaseCount, 0):], base)
+		return errors.Join(cluster.RecordBackup(ctx, min(base.Timestamp, status.Time)), updateRecord(ctx, cluster, record, func(record *api.ArchiveRecord) {
+			record.Bases = append(record.Bases[max(findOldestNeededBase(record, getArchivedTime(&status)), len(record.Bases)-maxBaseCount, 0):], base)
 		}))
 	}
 	if interruption != nil {
 		c.Logger.Warn("archive has a gap, and starts a new base copy", "cause", interruption)
 		return replaceFeed(ctx, cluster, &status)
 	}
-	if index := findOldestNeededBase(record); index >= 0 && record.Bases[index].GenerationId > c.prunedID {
+	if index := findOldestNeededBase(record, getArchivedTime(&status)); index >= 0 && record.Bases[index].GenerationId > c.prunedID {
 		c.prunedID = record.Bases[index].GenerationId
-		c.supervisor.pruneGenerations(c.prunedID)
+		c.supervisor.pruneGenerations(record.Bases[index])
 	}
 	return nil
 }
 
 // findCompleteBase returns the base copy of the current generation if it can be restored, or nil.
 func findCompleteBase(status *admin.BackupStatus) *api.CompleteBase {
-	base := &api.CompleteBase{GenerationId: status.Record.Generation.Id, FeedId: status.Record.Generation.Feed.Id}
+	generation := status.Record.Generation
+	base := &api.CompleteBase{GenerationId: generation.Id, FeedId: generation.Feed.Id, StartTimestamp: generation.StartTimestamp, ShardCount: uint32(len(status.Shards))}
 	for _, shard := range status.Shards {
 		if shard.BaseTimestamp == 0 {
 			return nil
 		}
-		base.Timestamp = max(base.Timestamp, shard.BaseTimestamp)
+		base.Timestamp, base.PieceCount = max(base.Timestamp, shard.BaseTimestamp), base.PieceCount+shard.CopiedPieceCount
 	}
 	if status.GetArchived().Timestamp < base.Timestamp {
 		return nil
@@ -166,9 +177,15 @@ func findCompleteBase(status *admin.BackupStatus) *api.CompleteBase {
 	return base
 }
 
+// getArchivedTime is the present for the schedule and the retention. It is late only if both the archived commits
+// and the clamped clock are.
+func getArchivedTime(status *admin.BackupStatus) int64 {
+	return min(status.GetArchived().Timestamp, status.Time)
+}
+
 // findOldestNeededBase returns the index of the latest base copy that precedes the retained history, or -1.
-func findOldestNeededBase(record *api.ArchiveRecord) int {
-	limit := time.Now().UnixNano() - record.HistoryRetention
+func findOldestNeededBase(record *api.ArchiveRecord, now int64) int {
+	limit := now - record.HistoryRetention
 	for index, base := range slices.Backward(record.Bases) {
 		if record.HistoryRetention > 0 && base.Timestamp <= limit {
 			return index

@@ -12,6 +12,14 @@
 // Invariant: stored progress never exceeds what the destination holds durably. A stale Coordinator, or a
 // second run of a task, can therefore only write overlapping objects, or make the reported lag too high.
 //
+// The stored record can be rolled back, and the destination can lose objects, so the destination is the truth:
+//
+//   - Before a Coordinator starts any writer, the history check compares what the destination has above the stored
+//     progress with the feed. Other commits, or a later generation, end the feed as a loss of changes does.
+//   - The object check repeatedly lists what the progress relies on. A lost object starts a new generation, and
+//     no progress is stored while that check fails.
+//   - Generations are deleted only after a listing of the base copy that replaces them.
+//
 // A new generation, with a new base copy, starts from the lowest progress of the previous one. If the feed has
 // lost changes, through its limits or an unsafe recovery, the new generation gets a new feed. The period until
 // its base copy is complete then cannot be restored, and counts as lag.

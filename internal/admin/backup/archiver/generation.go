@@ -52,8 +52,8 @@ func startGeneration(ctx context.Context, cluster *admin.Admin, status *admin.Ba
 		}
 		generation.StartTimestamp = generation.Feed.StartTimestamp
 	}
-	// Timestamps do not fall, so this also exceeds the IDs that the record has forgotten.
-	generation.Id = max(generation.StartTimestamp, record.Generation.GetId()+1)
+	// The timestamp usually exceeds the IDs that the record has forgotten. Otherwise checkLastGeneration finds them.
+	generation.Id = max(generation.StartTimestamp, record.Generation.GetId()+1, record.LastGenerationId+1)
 	if generation.StartTimeBound, generation.SourceTags, err = cluster.GetTransactionOrigins(ctx); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func startGeneration(ctx context.Context, cluster *admin.Admin, status *admin.Ba
 		return err
 	}
 	return updateRecord(ctx, cluster, record, func(record *api.ArchiveRecord) {
-		record.Generation, record.Previous = generation, status.GetRestorable()
+		record.Predecessor, record.Generation, record.Previous = record.Generation, generation, status.GetRestorable()
 		for _, change := range otherChanges {
 			change(record)
 		}
@@ -85,7 +85,7 @@ func planShards(ctx context.Context, cluster *admin.Admin) (starts [][]byte, err
 	return starts, nil
 }
 
-// replaceFeed ends the current generation, whose feed has lost changes.
+// replaceFeed ends the current generation, whose feed has lost changes, or has other ones than the destination.
 func replaceFeed(ctx context.Context, cluster *admin.Admin, status *admin.BackupStatus) error {
 	return updateRecord(ctx, cluster, status.Record, func(record *api.ArchiveRecord) {
 		if record.IsRunning {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/feedclient"
@@ -28,11 +29,7 @@ func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *arch
 	if err := validateShard(task.Generation, task.Shard); err != nil {
 		return err
 	}
-	bounds := archive.GetShardBounds(task.Generation, task.Shard)
-	reader, err := feedclient.NewReader(ctx, feedclient.Config{
-		Platform: cluster.GetPlatform(), Router: cluster.GetRouter(), Feed: task.Generation.Feed, Start: bounds.Start, End: bounds.End,
-		After: task.Timestamp, Until: math.MaxInt64, BufferBytes: feedBufferBytes, PollInterval: feedPollInterval,
-	})
+	reader, err := openShardReader(ctx, cluster, task.Generation, task.Shard, task.Timestamp, math.MaxInt64)
 	for span := (&api.LogSpan{GenerationId: task.Generation.Id, Shard: task.Shard, After: task.Timestamp}); err == nil; span.After = span.Until {
 		var progress *api.ShardProgress
 		if progress, err = writeLogObject(ctx, reader, destination, span); err == nil {
@@ -42,6 +39,18 @@ func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *arch
 			})
 		}
 	}
+	return refuseIfFeedIsLost(err)
+}
+
+func openShardReader(ctx context.Context, cluster *admin.Admin, generation *api.ArchiveGeneration, shard uint32, after, until int64) (*feedclient.Reader, error) {
+	bounds := archive.GetShardBounds(generation, shard)
+	return feedclient.NewReader(ctx, feedclient.Config{
+		Platform: cluster.GetPlatform(), Router: cluster.GetRouter(), Feed: generation.Feed, Start: bounds.Start, End: bounds.End,
+		After: after, Until: until, BufferBytes: feedBufferBytes, PollInterval: feedPollInterval,
+	})
+}
+
+func refuseIfFeedIsLost(err error) error {
 	if errors.Is(err, feedclient.ErrExpired) || errors.Is(err, feedclient.ErrInterrupted) || errors.Is(err, feedclient.ErrNotFound) {
 		return tasks.NewRefusal(err)
 	}
@@ -56,8 +65,8 @@ func validateShard(generation *api.ArchiveGeneration, shard uint32) error {
 }
 
 // hasCaughtUp lets a task that starts behind upload as soon as it has reached the present.
-func hasCaughtUp(after, resolved int64) bool {
-	return time.Duration(resolved-after) >= minObjectPeriod && time.Since(time.Unix(0, resolved)) < feedPollInterval
+func hasCaughtUp(after, resolved, now int64) bool {
+	return time.Duration(resolved-after) >= minObjectPeriod && time.Duration(now-resolved) < feedPollInterval
 }
 
 // writeLogObject archives the changes above span.After, and sets span.Until.
@@ -68,12 +77,14 @@ func writeLogObject(ctx context.Context, reader *feedclient.Reader, destination 
 	}
 	defer writer.Close()
 	var body []byte
-	for startTime := time.Now(); ; {
+	clock, digester := reader.Platform, archive.NewDigester()
+	for startTime := clock.GetMonotonicTime(); ; {
 		event, err := reader.ReadEvent(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if len(event.Changes) > 0 {
+		if activity.RecordStep(ctx); len(event.Changes) > 0 {
+			digester.AddCommit(event.Timestamp, event.TransactionID)
 			body = body[:0]
 			for index := range event.Changes {
 				body = changes.AppendChange(body, &event.Changes[index])
@@ -82,11 +93,14 @@ func writeLogObject(ctx context.Context, reader *feedclient.Reader, destination 
 			if err := writer.AddRecord(&changes.Record{Position: position, Body: body}); err != nil {
 				return nil, err
 			}
-		} else if time.Since(startTime) >= minObjectPeriod || writer.ByteCount >= maxObjectBytes || hasCaughtUp(span.After, event.Timestamp) {
-			progress := &api.ShardProgress{Timestamp: event.Timestamp, CompleteTime: min(event.Timestamp, time.Now().UnixNano())}
+		} else if now := clock.GetWallTime(); clock.GetMonotonicTime()-startTime >= minObjectPeriod || writer.ByteCount >= maxObjectBytes || hasCaughtUp(span.After, event.Timestamp, now) {
+			progress := &api.ShardProgress{Timestamp: event.Timestamp, CompleteTime: min(event.Timestamp, now)}
 			// Clocks that are ahead of the wall time stand still without commits.
 			if span.Until = event.Timestamp; span.Until == span.After {
 				return progress, nil
+			}
+			if err := destination.WriteDigest(ctx, span, digester.GetDigest()); err != nil {
+				return nil, err
 			}
 			return progress, writer.Commit(ctx, archive.GetLogName(span))
 		}

@@ -17,16 +17,17 @@ const (
 // pacer slows a base copy while its node commits transactions. Batch priority alone does not protect
 // their latency, since reads and compression run outside the event loops.
 type pacer struct {
+	getTime      func() time.Duration
 	countCommits func() uint64
 
 	byteCount            int
-	stepTime, sampleTime time.Time
+	stepTime, sampleTime time.Duration
 	sampledCount         uint64
 	isBusy               bool
 }
 
-func newPacer(countCommits func() uint64) *pacer {
-	return &pacer{countCommits: countCommits, stepTime: time.Now(), sampleTime: time.Now(), sampledCount: countCommits(), isBusy: true}
+func newPacer(getTime func() time.Duration, countCommits func() uint64) *pacer {
+	return &pacer{getTime: getTime, countCommits: countCommits, stepTime: getTime(), sampleTime: getTime(), sampledCount: countCommits(), isBusy: true}
 }
 
 // addBytes may sleep.
@@ -34,13 +35,13 @@ func (p *pacer) addBytes(byteCount int) {
 	if p.byteCount += byteCount; p.byteCount < stepBytes {
 		return
 	}
-	if period := time.Since(p.sampleTime); period >= ratePeriod {
+	if period := p.getTime() - p.sampleTime; period >= ratePeriod {
 		count := p.countCommits()
 		p.isBusy = float64(count-p.sampledCount) >= busyCommitRate*period.Seconds()
-		p.sampleTime, p.sampledCount = time.Now(), count
+		p.sampleTime, p.sampledCount = p.getTime(), count
 	}
 	if p.isBusy {
-		time.Sleep(min(pauseFactor*time.Since(p.stepTime), maxPause))
+		time.Sleep(min(pauseFactor*(p.getTime()-p.stepTime), maxPause))
 	}
-	p.byteCount, p.stepTime = 0, time.Now()
+	p.byteCount, p.stepTime = 0, p.getTime()
 }

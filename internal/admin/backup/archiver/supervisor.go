@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -20,6 +21,8 @@ import (
 const (
 	// nodeTimeout is the silence after which a node's shards move. It adds to the lag when a node fails.
 	nodeTimeout = 1500 * time.Millisecond
+	// stallTimeout is the same for a task that does not advance. slowStallTimeout is that of batch work.
+	stallTimeout, slowStallTimeout = 2500 * time.Millisecond, 10 * time.Second
 	// maxCheckpointRate bounds the incomplete base copies that all shards together store per second. Those
 	// are commits of the metadata partition's leader, whose own base tasks would otherwise yield to them.
 	maxCheckpointRate, maxCheckpointBurst = busyCommitRate / 5, 8
@@ -27,10 +30,12 @@ const (
 
 // supervisor keeps the tasks of one generation running, and collects their progress.
 type supervisor struct {
-	cluster     *admin.Admin
-	logger      *slog.Logger
-	record      *api.ArchiveRecord
-	nodeIDs     []uint64
+	cluster *admin.Admin
+	logger  *slog.Logger
+	record  *api.ArchiveRecord
+	nodeIDs []uint64
+	// localIndex selects the local node, which cannot be silent, and knows every kind of task.
+	localIndex  int
 	dispatcher  *tasks.Dispatcher
 	checkpoints *rate.Limiter
 	// ctx is that of the tasks.
@@ -41,13 +46,15 @@ type supervisor struct {
 	shards []*api.ShardProgress
 	// maxTimestamp is the highest that a shard has reported.
 	maxTimestamp int64
-	// interruption is set once the feed has lost changes.
+	// heldShards replaces shards in the progress while the destination cannot be checked.
+	heldShards []*api.ShardProgress
+	// interruption is set once the feed has lost changes, or differs from the destination.
 	interruption error
 }
 
 // startSupervisor asks only the local node for the members, since another may be silent.
 func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Logger, localID uint64, status *admin.BackupStatus) (s *supervisor, err error) {
-	s = &supervisor{cluster: cluster, logger: logger, record: status.Record, dispatcher: tasks.NewDispatcher(cluster.GetRouter(), nodeTimeout)}
+	s = &supervisor{cluster: cluster, logger: logger, record: status.Record, dispatcher: tasks.NewDispatcher(cluster, nodeTimeout)}
 	s.checkpoints = rate.NewLimiter(maxCheckpointRate, maxCheckpointBurst)
 	routes, err := cluster.GetRouter().CallNode(ctx, localID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}}}, admin.NodeTimeout)
 	if err != nil {
@@ -59,6 +66,7 @@ func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Log
 		}
 	}
 	slices.Sort(s.nodeIDs)
+	s.localIndex = max(slices.Index(s.nodeIDs, localID), 0)
 	local, err := cluster.QueryNodeStatus(ctx, localID, &api.GetNodeStatus{LeadersOnly: true})
 	if err != nil {
 		return nil, err
@@ -66,15 +74,24 @@ func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Log
 	s.dispatcher.AvoidNodes(local.UnreachableIds)
 	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	s.shards = cloneShards(status.Shards)
-	go s.startTasks(localID, cloneShards(status.Shards))
+	go s.startTasks(cloneShards(status.Shards))
 	return s, nil
 }
 
-// startTasks first has one node write the generation's object, since S3 servers serialize the writes to one name.
-func (s *supervisor) startTasks(localID uint64, shards []*api.ShardProgress) {
-	if !archive.HasStarted(s.record.Generation, shards) && s.runGenerationTask(localID) != nil {
+// startTasks writes nothing before the history of all shards has been checked, since one that continued alone
+// could complete half of a lost payment. One node then writes the generation's object, since S3 servers serialize
+// the writes to one name.
+func (s *supervisor) startTasks(shards []*api.ShardProgress) {
+	generation := s.record.Generation
+	// A result from before a rollback must not be reused, so the ID is unique.
+	if s.runLocalTask("history/"+rand.Text(), &api.BackupTaskSpec{Kind: &api.BackupTaskSpec_CheckHistory{CheckHistory: generation.Id}}) != nil {
 		return
 	}
+	if !archive.HasStarted(generation, shards) &&
+		s.runLocalTask(fmt.Sprintf("generation/%d", generation.Id), &api.BackupTaskSpec{Kind: &api.BackupTaskSpec_Generation{Generation: generation}}) != nil {
+		return
+	}
+	go s.runObjectCheck()
 	for shard, progress := range shards {
 		go s.runLogTask(uint32(shard))
 		if progress.BaseTimestamp == 0 {
@@ -83,17 +100,41 @@ func (s *supervisor) startTasks(localID uint64, shards []*api.ShardProgress) {
 	}
 }
 
-// runGenerationTask prefers the local node, which cannot be silent.
-func (s *supervisor) runGenerationTask(localID uint64) error {
+// runLocalTask prefers the local node.
+func (s *supervisor) runLocalTask(id string, spec *api.BackupTaskSpec) error {
+	spec.Location = s.record.Location
 	err := s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
-		ID: fmt.Sprintf("generation/%d", s.record.Generation.Id), Index: max(slices.Index(s.nodeIDs, localID), 0),
-		NewSpec: func() *api.BackupTaskSpec {
-			return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Generation{Generation: s.record.Generation}}
-		},
+		ID: id, Index: s.localIndex, StallTimeout: stallTimeout,
+		NewSpec:       func() *api.BackupTaskSpec { return spec },
 		HandleFailure: s.newLogFailureHandler(0),
 	})
 	s.recordRefusal(err)
 	return err
+}
+
+// runObjectCheck holds back the progress from a failure of the check until it lists the destination again.
+func (s *supervisor) runObjectCheck() {
+	spec := &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_CheckObjects{CheckObjects: s.record.Generation.Id}}
+	s.recordRefusal(s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
+		ID: fmt.Sprintf("objects/%d", s.record.Generation.Id), Index: s.localIndex, StallTimeout: stallTimeout,
+		NewSpec: func() *api.BackupTaskSpec { return spec },
+		HandleState: func(state *api.BackupTaskState) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if state.HasListed {
+				s.heldShards = nil
+			}
+		},
+		HandleFailure: func(err error) bool {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.heldShards == nil {
+				s.heldShards = cloneShards(s.shards)
+			}
+			s.heldShards[0].LogError = tasks.FormatError(fmt.Errorf("cannot check the destination: %w", err))
+			return true
+		},
+	}))
 }
 
 func cloneShards(shards []*api.ShardProgress) []*api.ShardProgress {
@@ -103,6 +144,9 @@ func cloneShards(shards []*api.ShardProgress) []*api.ShardProgress {
 func (s *supervisor) getProgress() (shards []*api.ShardProgress, interruption error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.heldShards != nil {
+		return cloneShards(s.heldShards), s.interruption
+	}
 	return cloneShards(s.shards), s.interruption
 }
 
@@ -122,7 +166,7 @@ func (s *supervisor) recordFailure(shard uint32, lastError *string, err error) {
 
 func (s *supervisor) runLogTask(shard uint32) {
 	err := s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
-		ID: fmt.Sprintf("log/%d/%d", s.record.Generation.Id, shard), Index: int(shard),
+		ID: fmt.Sprintf("log/%d/%d", s.record.Generation.Id, shard), Index: int(shard), StallTimeout: stallTimeout,
 		NewSpec: func() *api.BackupTaskSpec {
 			task := &api.ArchiveLogTask{Generation: s.record.Generation, Shard: shard}
 			s.updateShard(shard, func(progress *api.ShardProgress) { task.Timestamp = progress.Timestamp })
@@ -166,7 +210,7 @@ func (s *supervisor) runBaseTask(shard uint32) {
 	}
 	// A refusal needs a malformed task, and shows as a base copy without progress.
 	_ = s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
-		ID: fmt.Sprintf("base/%d/%d", s.record.Generation.Id, shard), Index: int(shard),
+		ID: fmt.Sprintf("base/%d/%d", s.record.Generation.Id, shard), Index: int(shard), StallTimeout: slowStallTimeout,
 		NewSpec: func() *api.BackupTaskSpec {
 			task := &api.ArchiveBaseTask{Generation: s.record.Generation, Shard: shard, Copy: base}
 			return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Base{Base: task}}
@@ -193,13 +237,13 @@ func (s *supervisor) runBaseTask(shard uint32) {
 	})
 }
 
-// pruneGenerations deletes those before generationID, in the background.
-func (s *supervisor) pruneGenerations(generationID int64) {
+// pruneGenerations deletes those before base, in the background.
+func (s *supervisor) pruneGenerations(base *api.CompleteBase) {
 	go func() {
 		err := s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
-			ID: fmt.Sprintf("prune/%d", generationID),
+			ID: fmt.Sprintf("prune/%d", base.GenerationId), Index: s.localIndex,
 			NewSpec: func() *api.BackupTaskSpec {
-				return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_PruneBefore{PruneBefore: generationID}}
+				return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Prune{Prune: base}}
 			},
 			HandleFailure: func(error) bool { return false },
 		})

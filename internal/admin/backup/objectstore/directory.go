@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
@@ -32,10 +33,15 @@ func (d directoryStore) Initialize() error {
 	return volume.SyncParent(volume.FileSystem, string(d))
 }
 
+// DeleteAbandonedUploads takes the time from the directory, which each upload modifies, and not from this node's clock.
 func (d directoryStore) DeleteAbandonedUploads() error {
+	directory, err := os.Stat(d.getPath(uploadDirectory))
+	if err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(d.getPath(uploadDirectory))
 	for _, entry := range entries {
-		if info, statErr := entry.Info(); statErr == nil && time.Since(info.ModTime()) > abandonedUploadAge {
+		if info, statErr := entry.Info(); statErr == nil && directory.ModTime().Sub(info.ModTime()) > abandonedUploadAge {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(d.getPath(uploadDirectory), entry.Name())))
 		}
 	}
@@ -51,8 +57,9 @@ func (d directoryStore) Open(_ context.Context, name string) (io.ReadCloser, err
 	return os.Open(d.getPath(name))
 }
 
-func (d directoryStore) List(_ context.Context, directory string) (names []string, err error) {
+func (d directoryStore) List(ctx context.Context, directory, _ string) (names []string, err error) {
 	entries, err := os.ReadDir(d.getPath(directory))
+	activity.RecordStep(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -21,7 +21,8 @@ type Store interface {
 	// Open returns an error that matches fs.ErrNotExist for an absent object.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// List returns the sorted names of the objects and directories in directory, relative to it.
-	List(ctx context.Context, directory string) ([]string, error)
+	// It may omit those up to startAfter.
+	List(ctx context.Context, directory, startAfter string) ([]string, error)
 	// DeleteTree deletes all objects below directory.
 	DeleteTree(ctx context.Context, directory string) error
 }

@@ -16,6 +16,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 )
 
 const (
@@ -23,9 +25,8 @@ const (
 	defaultEndpoint = "https://s3.amazonaws.com"
 	// maxAttempts is low, since a failed task continues on another node.
 	maxAttempts = 3
-	// An upload fails once it has taken baseUploadTimeout, and uploadTimeoutPerMebibyte for its size.
-	baseUploadTimeout        = 10 * time.Second
-	uploadTimeoutPerMebibyte = time.Second
+	// idleTimeout ends a request that has transferred nothing for so long.
+	idleTimeout = 10 * time.Second
 )
 
 // resolveS3URL adds the endpoint and the region of this process's environment.
@@ -138,12 +139,18 @@ func (s *s3Store) Open(ctx context.Context, name string) (io.ReadCloser, error) 
 	return content, s.describeFailure("read", name, err)
 }
 
-func (s *s3Store) List(ctx context.Context, directory string) (names []string, err error) {
+func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
 	prefix := s.getDirectoryKey(directory)
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+	options := minio.ListObjectsOptions{Prefix: prefix}
+	if startAfter != "" {
+		options.StartAfter = prefix + startAfter
+	}
+	defer activity.RecordStep(ctx)
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
 			return nil, s.describeFailure("list", directory, object.Err)
 		}
+		activity.RecordStep(ctx)
 		if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
 			names = append(names, name)
 		}
@@ -189,10 +196,18 @@ func (u s3Upload) Commit(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, baseUploadTimeout+time.Duration(size>>20)*uploadTimeoutPerMebibyte)
+	ctx, cancel := activity.WithIdleTimeout(ctx, idleTimeout)
 	defer cancel()
-	_, err = u.store.client.PutObject(ctx, u.store.bucket, u.store.getKey(name), io.NewSectionReader(u, 0, size), size, minio.PutObjectOptions{})
+	_, err = u.store.client.PutObject(ctx, u.store.bucket, u.store.getKey(name), io.NewSectionReader(u, 0, size), size, minio.PutObjectOptions{Progress: stepRecorder{ctx}})
 	return u.store.describeFailure("write", name, err)
+}
+
+// stepRecorder is read once for each part of an upload's content that is sent.
+type stepRecorder struct{ ctx context.Context }
+
+func (r stepRecorder) Read(sent []byte) (int, error) {
+	activity.RecordStep(r.ctx)
+	return len(sent), nil
 }
 
 func (u s3Upload) Close() { _ = u.File.Close() }

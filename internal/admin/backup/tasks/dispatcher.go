@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
@@ -25,12 +26,18 @@ const (
 // ErrUnreachable reports a node that does not answer, or has lost its task in a restart.
 var ErrUnreachable = errors.New("node is unreachable")
 
+// ErrStalled reports a task that waits for a partition or for the destination.
+var ErrStalled = errors.New("task has made no progress")
+
 // Task describes the work of a Dispatcher.
 type Task struct {
 	// ID lets another Dispatcher continue to poll the task.
 	ID string
 	// Index selects the first node, so that consecutive ones spread evenly.
 	Index int
+	// StallTimeout, if not 0, fails an attempt that records no step of package activity for so long. It doubles
+	// with each consecutive stall, so that a step of any duration completes.
+	StallTimeout time.Duration
 	// NewSpec is called for each attempt, and continues from the reported progress.
 	NewSpec func() *api.BackupTaskSpec
 	// PreparePoll, if not nil, adds to each poll.
@@ -43,18 +50,22 @@ type Task struct {
 
 // Dispatcher runs tasks on the nodes. It is safe for concurrent use.
 type Dispatcher struct {
-	router *router.Router
+	router  *router.Router
+	getTime func() time.Duration
 	// callTimeout is the silence after which a task moves to another node.
 	callTimeout time.Duration
 
 	mutex        sync.Mutex
 	taskCounts   map[uint64]int
-	failureTimes map[uint64]time.Time
+	failureTimes map[uint64]time.Duration
 }
 
-// NewDispatcher returns a Dispatcher for the cluster of routes.
-func NewDispatcher(routes *router.Router, callTimeout time.Duration) *Dispatcher {
-	return &Dispatcher{router: routes, callTimeout: callTimeout, taskCounts: map[uint64]int{}, failureTimes: map[uint64]time.Time{}}
+// NewDispatcher returns a Dispatcher for cluster.
+func NewDispatcher(cluster *admin.Admin, callTimeout time.Duration) *Dispatcher {
+	return &Dispatcher{
+		router: cluster.GetRouter(), getTime: cluster.GetPlatform().GetMonotonicTime, callTimeout: callTimeout,
+		taskCounts: map[uint64]int{}, failureTimes: map[uint64]time.Duration{},
+	}
 }
 
 // AvoidNodes treats nodeIDs as if a task had just failed on them.
@@ -62,15 +73,16 @@ func (d *Dispatcher) AvoidNodes(nodeIDs []uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, nodeID := range nodeIDs {
-		d.failureTimes[nodeID] = time.Now()
+		d.failureTimes[nodeID] = d.getTime()
 	}
 }
 
 // RunTask returns once task is done on one of nodeIDs. The end of ctx leaves it running, for up to its idle timeout.
 func (d *Dispatcher) RunTask(ctx context.Context, nodeIDs []uint64, task Task) error {
+	stalls := &stallDetector{}
 	for attemptCount := 0; ; attemptCount++ {
 		nodeID := d.acquireNode(nodeIDs, task.Index, attemptCount == 0)
-		err := d.RunOnNode(ctx, nodeID, task)
+		err := d.runAttempt(ctx, nodeID, task, stalls)
 		d.releaseNode(nodeID, err != nil)
 		if err == nil || ctx.Err() != nil || IsRefusal(err) || !task.HandleFailure(err) {
 			return err
@@ -87,10 +99,10 @@ func (d *Dispatcher) RunTask(ctx context.Context, nodeIDs []uint64, task Task) e
 func (d *Dispatcher) acquireNode(nodeIDs []uint64, index int, isFirstAttempt bool) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now := time.Now()
+	now := d.getTime()
 	getPenalty := func(nodeID uint64) time.Duration {
 		if failureTime, hasFailed := d.failureTimes[nodeID]; hasFailed {
-			return max(avoidancePeriod-now.Sub(failureTime), 0)
+			return max(avoidancePeriod-(now-failureTime), 0)
 		}
 		return 0
 	}
@@ -108,7 +120,7 @@ func (d *Dispatcher) releaseNode(nodeID uint64, hasFailed bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.taskCounts[nodeID]--; hasFailed {
-		d.failureTimes[nodeID] = time.Now()
+		d.failureTimes[nodeID] = d.getTime()
 	}
 }
 
@@ -117,7 +129,12 @@ var ErrSuspended = errors.New("another node continues the task")
 
 // RunOnNode makes one attempt.
 func (d *Dispatcher) RunOnNode(ctx context.Context, nodeID uint64, task Task) error {
+	return d.runAttempt(ctx, nodeID, task, &stallDetector{})
+}
+
+func (d *Dispatcher) runAttempt(ctx context.Context, nodeID uint64, task Task, stalls *stallDetector) error {
 	request := &api.BackupTask{Id: task.ID, Spec: task.NewSpec()}
+	stalls.startAttempt(d.getTime())
 	for interval := minPollInterval; ; interval = min(interval*5/4, maxPollInterval) {
 		if task.PreparePoll != nil {
 			task.PreparePoll(request)
@@ -127,7 +144,9 @@ func (d *Dispatcher) RunOnNode(ctx context.Context, nodeID uint64, task Task) er
 			err = d.handleState(nodeID, task, state)
 		}
 		if err == nil && state.Phase == api.BackupTaskPhase_BACKUP_TASK_PHASE_RUNNING {
-			if request, err = (&api.BackupTask{Id: task.ID}), d.router.Sleep(ctx, interval); err == nil {
+			if idleTime, isStalled := stalls.observeState(state, task.StallTimeout, d.getTime()); isStalled {
+				err = fmt.Errorf("node %d: %w for %v", nodeID, ErrStalled, idleTime.Round(maxPollInterval))
+			} else if request, err = (&api.BackupTask{Id: task.ID}), d.router.Sleep(ctx, interval); err == nil {
 				continue
 			}
 		}

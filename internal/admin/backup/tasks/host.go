@@ -10,11 +10,13 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 )
 
 const (
@@ -41,6 +43,8 @@ type ReportFunc func(update func(*api.BackupTaskState))
 // Host executes the tasks of one node. It is safe for concurrent use.
 type Host struct {
 	Execute func(context.Context, *api.BackupTaskSpec, ReportFunc) error
+	// GetTime returns the node's clamped clock.
+	GetTime func() int64
 
 	mutex     sync.Mutex
 	tasksByID map[string]*task
@@ -50,6 +54,7 @@ type Host struct {
 
 type task struct {
 	state       *api.BackupTaskState
+	stepCount   atomic.Uint64
 	cancel      context.CancelFunc
 	idleTimer   *time.Timer
 	idleTimeout time.Duration
@@ -59,6 +64,12 @@ type task struct {
 func (h *Host) HandleRequest(request *api.BackupTask) *api.BackupTaskState {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	state := h.executeRequest(request)
+	state.NodeTime = h.GetTime()
+	return state
+}
+
+func (h *Host) executeRequest(request *api.BackupTask) *api.BackupTaskState {
 	current := h.tasksByID[request.GetId()]
 	switch {
 	case request.GetId() == rangeCopiesID:
@@ -67,7 +78,7 @@ func (h *Host) HandleRequest(request *api.BackupTask) *api.BackupTaskState {
 		h.removeTask(request.Id, current)
 	case current != nil:
 		current.idleTimer.Reset(current.idleTimeout)
-		current.state.MaxTimestamp = request.MaxTimestamp
+		current.state.MaxTimestamp, current.state.StepCount = request.MaxTimestamp, 1+current.stepCount.Load()
 		return proto.CloneOf(current.state)
 	case request.GetSpec() != nil:
 		return proto.CloneOf(h.startTask(request.Id, request.Spec).state)
@@ -107,7 +118,7 @@ func (h *Host) startTask(id string, spec *api.BackupTaskSpec) *task {
 		update(started.state)
 	}
 	go func() {
-		err := h.Execute(ctx, spec, report)
+		err := h.Execute(activity.NewContext(ctx, func() { started.stepCount.Add(1) }), spec, report)
 		report(func(state *api.BackupTaskState) {
 			switch delete(h.rangeCopies, started); {
 			case err == nil:

@@ -1,0 +1,100 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+)
+
+// comparisonParallelism hides the latency of remote storage, since all shards wait for the check.
+const comparisonParallelism = 32
+
+// errDiverged follows a rollback of the metadata partition, or of all volumes.
+var errDiverged = errors.New("destination has a history that the cluster lacks")
+
+// ExecuteHistoryCheck returns a tasks.RefusalError unless all that the destination has above the stored progress
+// of a generation is also in the cluster's history. A log that continued otherwise would mix two histories.
+func ExecuteHistoryCheck(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, generationID int64) error {
+	status, err := getStatusOfGeneration(ctx, cluster, generationID)
+	if err != nil {
+		return err
+	}
+	if err := checkLastGeneration(ctx, cluster, destination, status.Record); err != nil {
+		return err
+	}
+	current, predecessor := status.Record.Generation, status.Record.Predecessor
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(comparisonParallelism)
+	for shard, progress := range status.Shards {
+		group.Go(func() error {
+			return compareShard(ctx, cluster, destination, current, uint32(shard), progress.Timestamp)
+		})
+	}
+	// A restore reads the predecessor's log to its end. A generation that has started has passed this check.
+	if predecessor.GetFeed().GetId() == current.Feed.Id && !archive.HasStarted(current, status.Shards) {
+		for shard := range uint32(len(predecessor.ShardStarts)) {
+			group.Go(func() error {
+				return compareShard(ctx, cluster, destination, predecessor, shard, current.StartTimestamp)
+			})
+		}
+	}
+	return refuseIfFeedIsLost(group.Wait())
+}
+
+func getStatusOfGeneration(ctx context.Context, cluster *admin.Admin, generationID int64) (*admin.BackupStatus, error) {
+	status, err := cluster.GetBackupStatus(ctx)
+	if err == nil && (!status.Record.IsRunning || status.Record.Generation.GetFeed() == nil || status.Record.Generation.Id != generationID) {
+		return nil, fmt.Errorf("generation %d has ended", generationID)
+	}
+	return status, err
+}
+
+// checkLastGeneration refuses a generation that a later one hides from restores. The next one then exceeds that.
+func checkLastGeneration(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, record *api.ArchiveRecord) error {
+	ids, err := destination.ListGenerationIDs(ctx)
+	if err != nil || len(ids) == 0 || ids[len(ids)-1] <= record.Generation.Id {
+		return err
+	}
+	lastID := ids[len(ids)-1]
+	if err := updateRecord(ctx, cluster, record, func(record *api.ArchiveRecord) { record.LastGenerationId = lastID }); err != nil {
+		return err
+	}
+	return tasks.NewRefusal(fmt.Errorf("%w: it has generation %d, expected at most %d", errDiverged, lastID, record.Generation.Id))
+}
+
+// compareShard reads the feed for each log object that ends above timestamp.
+func compareShard(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, generation *api.ArchiveGeneration, shard uint32, timestamp int64) error {
+	digests, err := destination.ListDigests(ctx, generation.Id, shard, timestamp)
+	if err != nil {
+		return err
+	}
+	for _, stored := range digests {
+		reader, err := openShardReader(ctx, cluster, generation, shard, stored.After, stored.Until)
+		if err != nil {
+			return err
+		}
+		digester := archive.NewDigester()
+		for !reader.IsDone() {
+			event, err := reader.ReadEvent(ctx)
+			if err != nil {
+				return err
+			}
+			if activity.RecordStep(ctx); len(event.Changes) > 0 {
+				digester.AddCommit(event.Timestamp, event.TransactionID)
+			}
+		}
+		if digester.GetDigest() != stored.Digest {
+			return tasks.NewRefusal(fmt.Errorf("%w: shard %d of generation %d has other commits between %s and %s",
+				errDiverged, shard, generation.Id, archive.FormatTimestamp(stored.After), archive.FormatTimestamp(stored.Until)))
+		}
+	}
+	return nil
+}
