@@ -143,7 +143,8 @@ func (a *Admin) updateMetadata(ctx context.Context, key string, change func(*api
 		if response.Outcome.IsCommitted() {
 			return nil
 		}
-		if !response.Outcome.IsFinal() {
+		// After an expired outcome, the router dates the next ID by the response's bound.
+		if !response.Outcome.IsFinal() && response.ExpiryBound == nil {
 			return fmt.Errorf("update of metadata key %q has outcome %s; check this machine's clock", key, response.Outcome.GetState())
 		}
 		if err := a.platform.Sleep(ctx, a.router.GetBackoff(attemptCount)); err != nil {
@@ -166,7 +167,7 @@ func (a *Admin) newSwapRequest(key []byte, stored *api.Value, value []byte) *api
 		condition.Kind, condition.Value = api.ConditionKind_CONDITION_KIND_EQUAL, stored.Value
 	}
 	now := a.platform.GetWallTime()
-	id := api.NewTransactionID(now, a.platform.GetRandom(), api.MetadataPartitionID)
+	id := api.NewTransactionID(a.router.AdjustStartTime(now), a.platform.GetRandom(), api.MetadataPartitionID)
 	return &api.Request{Body: &api.Request_Commit{Commit: &api.Commit{
 		Header:       &api.TransactionHeader{Id: id[:], Priority: now, Sequence: 1, TimeoutMs: uint32(metadataTimeout.Milliseconds())},
 		Participants: []uint64{api.MetadataPartitionID},
