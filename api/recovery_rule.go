@@ -49,7 +49,7 @@ func ListPossibleVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) (vot
 // FindLostVoters returns the voters that are marked or absent from logs, if a committed
 // entry may have been on those only. Otherwise it returns nil.
 //
-// QuorumPolicy.GetMaxLostCount of them are tolerated.
+// Two of them are tolerated, but only one of ListRequiredVoters.
 // The entries of a sole voter are on its successor once that knows of its own promotion.
 //
 // A voter that has dropped the last write of its log is lost too, beside a lost one that
@@ -59,12 +59,13 @@ func ListPossibleVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) (vot
 func FindLostVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) []uint64 {
 	isIntact := func(id uint64) bool { return logs[id] != nil && !logs[id].GetMarked() }
 	lostIDs := slices.DeleteFunc(ListPossibleVoters(newest, logs), isIntact)
-	policy := DeriveQuorumPolicy(newest, logs)
-	if slices.ContainsFunc(lostIDs, func(id uint64) bool { return logs[id] == nil || logs[id].IsRecovering || policy.CanOmitVoter() }) {
+	requiredIDs, hasFiveVoters := ListRequiredVoters(newest, logs), MayHaveFiveVoters(newest, logs)
+	if slices.ContainsFunc(lostIDs, func(id uint64) bool { return logs[id] == nil || logs[id].IsRecovering || hasFiveVoters }) {
 		lostIDs = slices.DeleteFunc(ListPossibleVoters(newest, logs), func(id uint64) bool { return isIntact(id) && !logs[id].HasDroppedTail })
 	}
 	hasCandidate := slices.ContainsFunc(newest.Voters, func(id uint64) bool { return isIntact(id) && logs[id].IsVoter })
-	if len(lostIDs) == 0 || len(lostIDs) <= policy.GetMaxLostCount() && hasCandidate {
+	lostRequiredIDs := slices.DeleteFunc(slices.Clone(lostIDs), func(id uint64) bool { return !slices.Contains(requiredIDs, id) })
+	if len(lostIDs) == 0 || len(lostIDs) <= MaxVoterCount/2 && len(lostRequiredIDs) <= ReplicaCount/2 && hasCandidate {
 		return nil
 	}
 	return lostIDs

@@ -1,5 +1,5 @@
 /*
- * The replies that end a recovery while the voters change between three and five, with one old or
+ * The replies that end a recovery while the voters change between three and six, with one old or
  * empty disk at a time. Every log is a prefix of one sequence, which a SEQUENCE_* macro selects.
  * A replica counts the voters of the last change that it knows to be committed. Terms are not
  * modelled, and a recovery reads its replies at once; quorum_counts.pml interleaves them.
@@ -9,7 +9,7 @@
 #include "properties.pml"
 
 #define DURABILITY   1 /* no leader lacks a committed entry */
-#define AVAILABILITY 2 /* a recovery can omit any one of five voters, unless a change is pending */
+#define AVAILABILITY 2 /* a recovery can omit any one of five voters, and the subject of a pending change between four and five */
 
 /* get_voters is the set of voters after the entry at index, with one bit per node. */
 #if defined(SEQUENCE_GROW)
@@ -25,6 +25,24 @@
 #elif defined(SEQUENCE_DEMOTE_AND_PROMOTE)
 #define LAST 5
 #define get_voters(index) (index < 1 -> 31 : (index < 2 -> 15 : (index < 3 -> 7 : (index < 4 -> 15 : 31))))
+#elif defined(SEQUENCE_MOVE)
+/* Node 5 replaces node 0. With JOINT, a quorum between the two changes needs majorities of the old and of the new voters. */
+#define NODE_COUNT 6
+#define LAST 3
+#define get_voters(index) (index < 1 -> 31 : (index < 3 -> 63 : 62))
+#ifndef ALL_FAULTS
+/* Nodes 1 to 4 are symmetric, so only two of them lead, and one loses its disk. ALL_FAULTS takes three minutes. */
+#define can_lead (n < 3 || n == 5)
+#define can_lose_disk (n < 2 || n == 5)
+#endif
+#endif
+
+#ifndef NODE_COUNT
+#define NODE_COUNT 5
+#endif
+#ifndef can_lead
+#define can_lead true
+#define can_lose_disk true
 #endif
 
 #if defined(BUG_ONE_OF_FOUR_OPTIONAL)
@@ -35,9 +53,8 @@
 #define MIN_VOTERS_FOR_QUORUM 5
 #endif
 
-#define NODE_COUNT 5
-#define NOBODY 5
-#define ALL_NODES 31
+#define NOBODY NODE_COUNT
+#define ALL_NODES ((1 << NODE_COUNT) - 1)
 
 byte last[NODE_COUNT];
 byte change[NODE_COUNT]; /* the index of the last change that the node knows to be committed */
@@ -49,12 +66,12 @@ byte floor;
 byte stale_match;      /* the acknowledgement that the leader has from before the restart */
 byte informed_nodes;   /* those that synced the new recovery count, while stale_match is set */
 byte choice;
-hidden byte i, nodes, newest_change, newest_last, possible_voters, optional_count, is_sufficient;
+hidden byte i, nodes, newest_change, newest_last, possible_voters, required_voters, is_sufficient;
 
 #define get_max(a, b) ((a) > (b) -> (a) : (b))
 #define get_min(a, b) ((a) < (b) -> (a) : (b))
 #define has_bit(mask, index) (((mask) >> (index)) & 1)
-#define count_bits(mask) (has_bit(mask, 0) + has_bit(mask, 1) + has_bit(mask, 2) + has_bit(mask, 3) + has_bit(mask, 4))
+#define count_bits(mask) (has_bit(mask, 0) + has_bit(mask, 1) + has_bit(mask, 2) + has_bit(mask, 3) + has_bit(mask, 4) + has_bit(mask, 5))
 #define is_change(index) (index > 0 && get_voters(index) != get_voters(index - 1))
 #define is_running(n) (n != damaged || !is_recovering)
 #define is_voter(n) has_bit(get_voters(change[n]), n)
@@ -65,7 +82,12 @@ hidden byte argument, voters, present_voters, is_majority, found_change;
 inline test_majority(mask, index) {
 	voters = get_voters(index);
 	present_voters = voters & (mask);
-	is_majority = 2 * count_bits(present_voters) > count_bits(voters)
+	is_majority = 2 * count_bits(present_voters) > count_bits(voters);
+#if defined(JOINT) && defined(BUG_EITHER_MAJORITY_SUFFICES)
+	is_majority = is_majority || voters == ALL_NODES && (count_bits(present_voters & 31) >= 3 || count_bits(present_voters & 62) >= 3)
+#elif defined(JOINT)
+	is_majority = is_majority || voters == ALL_NODES && count_bits(present_voters & 31) >= 3 && count_bits(present_voters & 62) >= 3
+#endif
 }
 
 /* Sets found_change to the last change at or before index, or to 0. */
@@ -77,7 +99,7 @@ inline find_change(index) {
 
 inline discard_stale_match() { stale_match = 0; informed_nodes = 0 }
 
-/* Sets is_sufficient if replies has all possible voters, or all but one while each possible configuration has five. */
+/* Sets is_sufficient if replies has all possible voters, or all but one that votes only in configurations of five or more. */
 inline evaluate_replies(replies) {
 	newest_change = change[n]; newest_last = last[n];
 #ifndef BUG_ONLY_OWN_CONFIGURATIONS
@@ -94,14 +116,18 @@ inline evaluate_replies(replies) {
 #ifdef BUG_ONLY_NEWEST_CONFIGURATION
 	newest_change = newest_last;
 #endif
-	optional_count = 1; possible_voters = 0;
+	required_voters = 0; possible_voters = 0;
 	for (i : newest_change .. newest_last) {
 		voters = get_voters(i);
 		possible_voters = possible_voters | voters;
-		optional_count = optional_count && count_bits(voters) >= MIN_VOTERS_FOR_QUORUM
+#ifdef BUG_PENDING_CHANGE_OMITS_NOBODY
+		if :: count_bits(voters) < MIN_VOTERS_FOR_QUORUM -> required_voters = ALL_NODES :: else fi
+#else
+		if :: count_bits(voters) < MIN_VOTERS_FOR_QUORUM -> required_voters = required_voters | voters :: else fi
+#endif
 	}
 	voters = possible_voters & ~((replies) | 1 << n);
-	is_sufficient = count_bits(voters) <= optional_count
+	is_sufficient = count_bits(voters) <= 1 && (voters & required_voters) == 0
 }
 
 inline finish_recovery(replies) {
@@ -150,32 +176,40 @@ inline commit_entry(index) {
 inline check_availability() {
 	for (nodes : 0 .. NODE_COUNT - 1) {
 		evaluate_replies(ALL_NODES & ~(1 << n | 1 << nodes));
-		check(AVAILABILITY, is_sufficient || get_voters(newest_change) != ALL_NODES || newest_last > newest_change)
+		/* The voters of the first and of the last possible configuration. */
+		voters = get_voters(newest_change); present_voters = get_voters(newest_last);
+		check(AVAILABILITY, is_sufficient || count_bits(voters) < 5 || count_bits(present_voters) < 5);
+		check(AVAILABILITY, is_sufficient || newest_last != newest_change + 1 || (voters | present_voters) != 31 || (voters ^ present_voters) != 1 << nodes)
 	}
 	skip
 }
 
 #define try_replies(mask) :: d_step { damaged == n && is_recovering -> \
-	choice = ((mask) << (n + 1) | (mask) >> (4 - n)) & ALL_NODES; evaluate_replies(choice); \
+	choice = ((mask) << (n + 1) | (mask) >> (NODE_COUNT - 1 - n)) & ALL_NODES; evaluate_replies(choice); \
 	if :: is_sufficient -> finish_recovery(choice) :: else fi; choice = 0 }
 #define try_index(index) \
-	:: d_step { damaged == NOBODY && index <= last[n] -> lose_entries(index, false) } \
-	:: d_step { damaged == NOBODY && index <= last[n] -> lose_entries(index, true) } \
+	:: d_step { can_lose_disk && damaged == NOBODY && index <= last[n] -> lose_entries(index, false) } \
+	:: d_step { can_lose_disk && damaged == NOBODY && index <= last[n] -> lose_entries(index, true) } \
 	:: d_step { leader == n && index > change[n] && index <= last[n] -> commit_entry(index) }
 
 proctype node(byte n) {
 end:
 	do
 	try_index(0) try_index(1) try_index(2) try_index(3) try_index(4) try_index(5)
-	/* Every nonempty subset of the four other nodes. */
+	/* Every nonempty subset of four other nodes. */
 	try_replies(1) try_replies(2) try_replies(3) try_replies(4) try_replies(5)
 	try_replies(6) try_replies(7) try_replies(8) try_replies(9) try_replies(10)
 	try_replies(11) try_replies(12) try_replies(13) try_replies(14) try_replies(15)
+#if NODE_COUNT == 6
+	try_replies(23) try_replies(27) try_replies(29) try_replies(30) try_replies(31)
+	/* Before the promotion and after the removal, three replies can suffice. */
+	try_replies(19) try_replies(21) try_replies(22) try_replies(25) try_replies(26) try_replies(28)
+#endif
 	:: d_step { damaged == n && is_recovering -> check_availability() }
 	:: d_step { damaged == n && !is_recovering && last[n] >= floor && committed >= floor && stale_match == 0 -> damaged = NOBODY; floor = 0 }
 	:: d_step { leader == n && !is_recovering -> discard_stale_match() }
 	:: d_step {
-		is_voter(n) && accepts_log(n, n) ->
+		can_lead && is_voter(n) && accepts_log(n, n) ->
 		nodes = 0;
 		for (i : 0 .. NODE_COUNT - 1) { nodes = nodes | accepts_log(i, n) << i }
 		test_majority(nodes, change[n]);
@@ -199,5 +233,5 @@ end:
 }
 
 init {
-	atomic { run node(0); run node(1); run node(2); run node(3); run node(4) }
+	atomic { for (choice : 0 .. NODE_COUNT - 1) { run node(choice) }; choice = 0 }
 }

@@ -36,6 +36,10 @@ func (r *replica) campaign() {
 		r.election.SkipCampaign()
 		return
 	}
+	if r.rejoin.HasOmissibleFloor() {
+		r.repeatRecovery()
+		return
+	}
 	if r.rejoin.IsBelowFloor(r.log.GetLastPosition()) {
 		r.election.FailCampaign()
 		// The voter with the newer log may have lost its whole replica since. A probe

@@ -27,6 +27,13 @@ func (r *replica) startRecovery() {
 	}
 }
 
+// repeatRecovery replaces a running replica by one that recovers, as after a restart.
+func (r *replica) repeatRecovery() {
+	if r.processReady(); !r.isPaused() {
+		r.reopenReplica().startRecovery()
+	}
+}
+
 // GetDescriptor implements rejoin.Target.
 func (r *replica) GetDescriptor() *api.Descriptor { return r.descriptor }
 

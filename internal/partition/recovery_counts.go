@@ -37,9 +37,7 @@ func (r *replica) checkRecoveryCounts(fromNodeID uint64, message consensus.Messa
 	counts := raftlog.ProgressTable(envelope.Progress)
 	if counts.FindEntry(r.worker.nodeID).GetRecoveryCount() > r.log.RecoveryCount {
 		// Only the omitted voter knew of an interrupted recovery on another disk. The others would ignore this replica.
-		if r.processReady(); !r.isPaused() {
-			r.reopenReplica().startRecovery()
-		}
+		r.repeatRecovery()
 		return false
 	}
 	for _, entry := range counts {

@@ -46,7 +46,7 @@ func (s *ReplicaStore) CollectStoppedReplicas(done func([]*api.StoppedReplica)) 
 // findStoppedVoter returns a voter that needs no demotion because it has a receipt, or 0.
 func (l *leader) findStoppedVoter() uint64 {
 	for _, id := range l.replica.descriptor.Voters {
-		if id != l.worker.nodeID && l.worker.replicaStore.receipts.IsStopped(id, l.replica.descriptor) {
+		if id != l.worker.nodeID && l.worker.replicaStore.receipts.IsStopped(id, l.replica.descriptor, l.replica.getRecoveryCount(id)) {
 			return id
 		}
 	}

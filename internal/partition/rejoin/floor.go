@@ -25,6 +25,17 @@ func (m *Machine) IsBelowFloor(position *api.LogPosition) bool {
 	return false
 }
 
+// HasOmissibleFloor reports whether the replica's log is below the reply of the only unhealthy voter, which
+// another recovery would omit. That voter may have the only copy of an uncommitted entry.
+func (m *Machine) HasOmissibleFloor() bool {
+	partition := m.getNewestDescriptor()
+	absentIDs := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return m.service.GetView()[id].IsHealthy() })
+	if len(absentIDs) != 1 || partition.Generation != m.recovery.newest.GetGeneration() {
+		return false
+	}
+	return m.log.GetLastPosition().IsOlderThan(m.recovery.replies[absentIDs[0]].GetLast()) && m.canOmitNode(absentIDs[0]) && !m.mayHideCommitWithout(absentIDs[0])
+}
+
 // lowerFloor follows a voter that has restarted since it answered. It may no longer have
 // that log, and no one could then reach the floor. If both replicas have lost data, the
 // floor stays, since it is the only trace of what they had.

@@ -69,10 +69,13 @@ func (m *Machine) PruneProgress() {
 }
 
 // initializeRecoveryCount lets the sole voter of an unsafe recovery, whose log is new, continue above
-// every earlier count.
+// every earlier count. The peers would otherwise discard its messages as those of an earlier run. The
+// count follows from the durable descriptor, so it may leave the node at once.
 func (m *Machine) initializeRecoveryCount() {
+	count := m.target.GetDescriptor().GetUnsafeRecoveryCount() * api.GenerationsPerUnsafeRecovery * recoveriesPerGeneration
 	if m.hasState() && m.isSoleVoterOf(m.target.GetDescriptor()) {
-		m.log.RecoveryCount = max(m.log.RecoveryCount, m.target.GetDescriptor().GetUnsafeRecoveryCount()*api.GenerationsPerUnsafeRecovery*recoveriesPerGeneration)
+		m.log.RecoveryCount = max(m.log.RecoveryCount, count)
+		m.RaiseProgress(m.service.NodeID, 0, count)
 	}
 }
 

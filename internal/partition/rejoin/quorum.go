@@ -13,18 +13,28 @@ const (
 	omitHealthyTickCount   = 20
 )
 
-// canOmitVoter is false for the metadata partition of a cluster with three replicas. The omission
+// allowsOmission is false for the metadata partition of a cluster with three replicas. The omission
 // exposes it to two old disks, and that cluster needs the omitted node for its other partitions anyway.
-func (m *Machine) canOmitVoter() bool {
-	if m.partitionID == api.MetadataPartitionID && m.service.Directory.GetPolicy().GetVoterCount() < api.MaxVoterCount {
-		return false
-	}
-	return len(m.recovery.newest.Voters) >= api.MaxVoterCount && api.DeriveQuorumPolicy(m.recovery.newest, m.listKnownLogs()).CanOmitVoter()
+func (m *Machine) allowsOmission() bool {
+	return m.partitionID != api.MetadataPartitionID || m.service.Directory.GetPolicy().GetVoterCount() >= api.MaxVoterCount
+}
+
+// mayOmitVoter reports whether the recovery may end without the reply of some voter.
+func (m *Machine) mayOmitVoter() bool {
+	return m.allowsOmission() && api.MayHaveFiveVoters(m.recovery.newest, m.listKnownLogs())
+}
+
+// canOmitNode reports whether nodeID is a dispensable one of five replicas: a voter only beside four
+// others, or a learner that is the witness of two voters. The witnesses of a sole voter are all needed.
+func (m *Machine) canOmitNode(nodeID uint64) bool {
+	newest := m.recovery.newest
+	return m.allowsOmission() && newest.NeedsRecoveryCounts() && len(newest.Voters) > 1 &&
+		!slices.Contains(api.ListRequiredVoters(newest, m.listKnownLogs()), nodeID) && !slices.ContainsFunc(m.recovery.abandonedIDs, newest.HasReplica)
 }
 
 // hasQuorumWithout reports whether the current round has a quorum although unansweredIDs are missing.
 func (m *Machine) hasQuorumWithout(unansweredIDs []uint64) bool {
-	if len(unansweredIDs) != 1 || !m.canOmitVoter() || slices.ContainsFunc(m.recovery.abandonedIDs, m.recovery.newest.HasReplica) {
+	if len(unansweredIDs) != 1 || !m.canOmitNode(unansweredIDs[0]) {
 		return false
 	}
 	minTickCount := omitUnhealthyTickCount

@@ -53,9 +53,11 @@ func (s *receiptSet) findReplica(nodeID uint64, partition *api.Descriptor) *api.
 	return nil
 }
 
-// IsStopped reports whether the recoveries of the other voters of partition can do without nodeID.
-func (r *Receipts) IsStopped(nodeID uint64, partition *api.Descriptor) bool {
-	return r.current.Load().findReplica(nodeID, partition) != nil
+// IsStopped reports whether the recoveries of the other voters of partition can do without nodeID,
+// whose highest known count of recoveries is recoveryCount. A later recovery voids the receipt.
+func (r *Receipts) IsStopped(nodeID uint64, partition *api.Descriptor, recoveryCount uint64) bool {
+	replica := r.current.Load().findReplica(nodeID, partition)
+	return replica != nil && recoveryCount <= replica.RecoveryCount
 }
 
 func (m *Machine) describeState() *api.StoppedReplica {

@@ -96,7 +96,7 @@ func (m *Machine) listUnansweredVoters() []uint64 {
 // isCurrentReply reports whether the reply of nodeID is of the current round and, in the second,
 // accounts for all its known recoveries.
 func (m *Machine) isCurrentReply(nodeID uint64, reply *api.RecoveryReply) bool {
-	if m.recovery.syncedCount != 0 && reply.SenderNonce == 0 && m.canOmitVoter() {
+	if m.recovery.syncedCount != 0 && reply.SenderNonce == 0 && m.mayOmitVoter() {
 		// A node without a replica has not stored the count, so it could not pass it on to an omitted voter.
 		return false
 	}
