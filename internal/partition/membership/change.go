@@ -29,7 +29,7 @@ const (
 	RemoveReplica
 	// SetLeaving makes another replica the source of the move in progress.
 	SetLeaving
-	// EnterJointQuorum promotes the destination of a move within a zone.
+	// EnterJointQuorum promotes the destination of a move within a zone or region.
 	EnterJointQuorum
 	// LeaveJointQuorum demotes the source of that move.
 	LeaveJointQuorum

@@ -11,8 +11,8 @@
 // the directory. A move adds a learner, promotes it, and removes the source. The voter count
 // changes by moves without a source or a destination. The numbers below are for three replicas.
 //
-// A move has four voters for a while. If its source and destination share a zone, a quorum of
-// three would need that zone. Such a move uses Raft's joint configuration instead, in which any
+// A move has four voters for a while. If its source and destination share a zone or region, a quorum of
+// three would need that one. Such a move uses Raft's joint configuration instead, in which any
 // three voters are a quorum, and so are the two that the move does not touch. It ends with the
 // demotion of the source, which is promoted again if only two voters remain.
 //
@@ -30,7 +30,8 @@
 // The leader promotes the learner as soon as it answers again without having lost data, before it
 // has caught up. The other two voters still commit by themselves, and the third vote lets the
 // partition elect a leader after another crash. A learner that would become the second or the
-// fourth voter makes the quorum larger, so it must catch up first.
+// fourth voter makes the quorum larger, so it must catch up first. With five replicas, an acknowledgement
+// needs three copies anyway, so the fourth and the fifth voter are promoted early too.
 //
 // # Lagging voters
 //

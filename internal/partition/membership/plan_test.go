@@ -139,6 +139,7 @@ func TestPlanChange(t *testing.T) {
 		{"move without zones", moveStarted, nil, Plan{Change: Change{PromoteLearner, 4, 3}}},
 		{"move between zones", moveStarted, []option{withPolicy(3, zoneTable{3: "a", 4: "b"})}, Plan{Change: Change{PromoteLearner, 4, 3}}},
 		{"move within a zone", moveStarted, []option{withPolicy(3, zoneTable{3: "a", 4: "a"})}, Plan{Change: Change{EnterJointQuorum, 4, 3}}},
+		{"move within a region", moveStarted, []option{withPolicy(3, zoneTable{3: "a/1", 4: "a/2"})}, Plan{Change: Change{EnterJointQuorum, 4, 3}}},
 		{"complete move", movePromoted, nil, Plan{Change: Change{RemoveReplica, 3, 0}}},
 		{"move beside a lagging voter", movePromoted, []option{withLaggingVoter(2)}, Plan{}},
 		{"move beside a voter that has lost data", movePromoted, []option{withLostData(2)}, Plan{}},

@@ -1,5 +1,7 @@
 package membership
 
+import "github.com/handoffdb/handoffdb/api"
+
 // planPromotion promotes the first of learnerIDs that adds to the partition's availability. A
 // voter that has lost data would use up the partition's tolerance for the loss of one disk.
 func (p *planner) planPromotion(learnerIDs ...uint64) (plan Plan) {
@@ -28,15 +30,17 @@ func (p *planner) isPromotable(learnerID uint64) bool {
 	return isNeeded && peer.IsHealthy() && !peer.IsDiskExhausted()
 }
 
-// canPromoteEarly reports whether learner may vote before it has caught up. The two
-// voters remain a majority. A second or a fourth voter would make the quorum larger.
+// canPromoteEarly reports whether learner may vote before it has caught up. The quorum must
+// then be no larger than the number of copies that an acknowledgement needs anyway.
 func (p *planner) canPromoteEarly(learner FollowerProgress) bool {
-	return len(p.partition.Voters) == minVoterCount && learner.HasResponded && (learner.AppliedIndex > 0 || p.partition.HasDemoted(learner.NodeID))
+	voterCount := len(p.partition.Voters)
+	keepsQuorum := voterCount >= minVoterCount && (voterCount+1)/2+1 <= p.partition.GetMinCopyCount()
+	return keepsQuorum && learner.HasResponded && (learner.AppliedIndex > 0 || p.partition.HasDemoted(learner.NodeID))
 }
 
-// needsJointQuorum reports whether learnerID would exceed the voter count, in the zone of the leaving voter.
+// needsJointQuorum reports whether learnerID would exceed the voter count, in the region of the leaving voter.
 func (p *planner) needsJointQuorum(learnerID uint64) bool {
-	partition, zone := p.partition, p.policy.Nodes.GetNode(learnerID).GetZone()
+	partition, region := p.partition, api.GetRegion(p.policy.Nodes.GetNode(learnerID).GetZone())
 	return len(partition.Voters) == len(listStayingReplicas(partition)) && partition.HasVoter(partition.Leaving) &&
-		zone != "" && zone == p.policy.Nodes.GetNode(partition.Leaving).GetZone()
+		region != "" && region == api.GetRegion(p.policy.Nodes.GetNode(partition.Leaving).GetZone())
 }
