@@ -27,6 +27,16 @@ func (n *Node) ListPeers() (memberIDs, absentIDs []uint64) {
 	return memberIDs, absentIDs
 }
 
+// HasReachablePeer implements cleanstop.Node.
+func (n *Node) HasReachablePeer() bool {
+	for id, peer := range n.getSharedView() {
+		if id != n.id && peer.IsReachable {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *Node) getSharedView() liveness.View {
 	if view := n.sharedView.Load(); view != nil {
 		return *view

@@ -11,7 +11,7 @@
 //
 // # Protocol
 //
-//  1. Each process registers in its node's api.ProcessRecord. That consumes the receipt of its predecessor.
+//  1. Once a peer has admitted it, each process registers in its node's api.ProcessRecord. That consumes the receipt of its predecessor.
 //     It then reads all records, and refuses the earlier processes of their nodes.
 //  2. On SIGTERM, a node without leaders silences its replicas, and stores their terms, votes, log
 //     positions and recovery counts. It marks the record as stopped only if it is still its own.

@@ -20,6 +20,8 @@ import (
 const (
 	// pollInterval lets several polls precede the demotion of a voter.
 	pollInterval = 500 * time.Millisecond
+	// admissionPollInterval is short, since the recoveries of a new process may wait for its registration.
+	admissionPollInterval = 20 * time.Millisecond
 	// roundTimeout bounds the requests of one poll.
 	roundTimeout = 3 * time.Second
 	// stopTimeout is the most that a receipt delays a stop.
@@ -34,6 +36,8 @@ type Node interface {
 	CanUseReceipts() bool
 	// ListPeers returns the other members, and those of them that share a partition and are unreachable.
 	ListPeers() (memberIDs, absentIDs []uint64)
+	// HasReachablePeer reports whether another node exchanges pings with this process, and so has admitted it.
+	HasReachablePeer() bool
 	// StartReceiptRead returns the argument for SetReceipts of a read that begins afterwards.
 	StartReceiptRead() (readID uint64)
 	// SetReceipts replaces the receipts. It retains them.
@@ -76,6 +80,12 @@ func RunKeeper(ctx context.Context, config Config) {
 			k.disconnect()
 			k.publishReceipts(0, nil)
 			continue
+		}
+		// The registration of a clone that all peers refuse would make later processes refuse the original.
+		for !k.isRegistered && !k.Node.HasReachablePeer() {
+			if system.Sleep(ctx, admissionPollInterval) != nil {
+				return
+			}
 		}
 		roundContext, cancel := system.WithTimeout(ctx, roundTimeout)
 		if err := k.pollRecords(roundContext, memberIDs, absentIDs); err != nil {
