@@ -23,6 +23,9 @@ const (
 	maxHoldDownShift = 3
 	// flapMemory is the time without a failure after which the hold-down is minHoldDown again.
 	flapMemory = 2 * time.Minute
+	// linkCutTimeout is how long a link is cut before that counts as a failure. It exceeds the time in which
+	// all peers notice the failure or the return of a third node.
+	linkCutTimeout = time.Second
 )
 
 // Ranker belongs to one event loop.
@@ -35,6 +38,9 @@ type Ranker struct {
 type peerHistory struct {
 	// unreachableIDs is from the peer's last ping.
 	unreachableIDs []uint64
+	// isLinkSuspected has been set since suspicionTime, while this node reaches one of those.
+	isLinkSuspected bool
+	suspicionTime   time.Duration
 	// isConnected has been set since connectTime.
 	isConnected bool
 	connectTime time.Duration
@@ -68,7 +74,7 @@ func (r *Ranker) RankView(view liveness.View, now time.Duration) (ranked livenes
 		ranked = make(liveness.View, len(view))
 		for id, peer := range view {
 			history := r.getHistory(id)
-			hasCutLink := slices.ContainsFunc(history.unreachableIDs, func(otherID uint64) bool { return view[otherID].IsReachable })
+			hasCutLink := history.recordLinks(view, now)
 			history.recordState(peer.IsHealthy() && !peer.IsDegraded && !hasCutLink, now)
 			peer.LeaderRank = r.directory.GetPolicy().RankZone(r.directory.GetNode(id).GetZone())
 			peer.AttractsLeaders = peer.IsPreferredLeader() && history.hasPassedHoldDown(now)
@@ -79,6 +85,16 @@ func (r *Ranker) RankView(view liveness.View, now time.Duration) (ranked livenes
 	}
 	isChanged, r.view = !maps.Equal(ranked, r.view), ranked
 	return ranked, isChanged
+}
+
+// recordLinks reports whether the peer has failed to reach a node of view for linkCutTimeout.
+func (h *peerHistory) recordLinks(view liveness.View, now time.Duration) (hasCutLink bool) {
+	wasSuspected := h.isLinkSuspected
+	h.isLinkSuspected = slices.ContainsFunc(h.unreachableIDs, func(id uint64) bool { return view[id].IsReachable })
+	if !wasSuspected {
+		h.suspicionTime = now
+	}
+	return h.isLinkSuspected && now-h.suspicionTime >= linkCutTimeout
 }
 
 func (h *peerHistory) recordState(isConnected bool, now time.Duration) {
