@@ -49,7 +49,12 @@ With two replicas away, every response waits for the slowest of the other three.
 --accounts 100000 --transactions 100 --server-cores 1 --control-duration 3s --fault-duration 12s --settle-duration 1s` ran on four CPUs, alternately. Region a is lost, and c is 30 ms from b.
 The voters are demoted after 5 of the 12 s.
 
-The median payment during the loss took 13 ms before, and 39 ms now. The control phase took 26 ms with both builds.
+| Build | Median in the control phase | Median during the loss | Slowest payment during the loss |
+|---|---|---|---|
+| Before | 26, 26 and 26 ms | 13, 31 and 6 ms | 1.5, 1.0 and 1.1 s |
+| Now | 26, 35 and 26 ms | 39, 57 and 38 ms | 1.2, 1.4 and 1.4 s |
+
+No payment failed. The second pair of runs shared its CPUs with a linter. Three copies thus cost one round trip to the third region per payment.
 
 - Three staggered deaths now need `partition recover`, where two nodes used to go on and rebuild the others. That includes the metadata partition's five replicas in a cluster with three.
 - A third full disk of five makes the partition refuse writes, instead of being demoted.

@@ -112,21 +112,35 @@ func (p *partition) setReplicas(replicas []*node) {
 }
 
 // planGrowth adds replicas after a founding with too few nodes, or a change of the policy. It waits
-// for enough nodes for all of them, since two voters stop when either fails.
+// for enough nodes for all of them, since two voters stop when either fails. It uses a drained node if
+// it would otherwise wait for that one, whose undrain may in turn wait for the growth.
 func (p *planner) planGrowth() {
 	hasFailed := map[copysetKey]bool{}
+	withDrained := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.IsLive || !n.isActive() || n.IsStalled })
 	for _, part := range p.partitions {
 		if len(part.replicas) >= part.voterCount || !p.hasCapacity(ActionAddReplica) || hasFailed[part.getCopysetKey()] || !part.isSettled() || !p.canSend(part) {
 			continue
 		}
-		key := part.getCopysetKey()
-		spares := slices.DeleteFunc(slices.Clone(p.eligible), func(n *node) bool { return part.HasReplica(n.ID) })
-		if to := p.selectDestination(p.eligible, part, part.replicas); len(part.replicas)+len(spares) >= part.voterCount && !p.isBusy(to) && !p.awaitsBetterNode(part, to) {
+		key, to := part.getCopysetKey(), p.selectGrowthDestination(p.eligible, part)
+		if to == nil {
+			to = p.selectGrowthDestination(withDrained, part)
+		}
+		if to != nil && !p.isBusy(to) {
 			p.addAction(Action{Kind: ActionAddReplica, PartitionID: part.Id, ToID: to.ID})
 			p.startCopy(part, part.replicas, to)
 		}
 		hasFailed[key] = !part.hasAction
 	}
+}
+
+// selectGrowthDestination returns the one of nodes that gets the next replica, or nil to wait.
+func (p *planner) selectGrowthDestination(nodes []*node, part *partition) *node {
+	spares := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return part.HasReplica(n.ID) })
+	to := p.selectDestination(spares, part, part.replicas)
+	if to == nil || len(part.replicas)+len(spares) < part.voterCount || p.awaitsBetterNode(part, to) {
+		return nil
+	}
+	return to
 }
 
 // awaitsBetterNode reports whether a node that is only restarting, drained or stalled obeys the policy
@@ -138,20 +152,30 @@ func (p *planner) awaitsBetterNode(part *partition, to *node) bool {
 	})
 }
 
-// planShrinkage removes replicas above the policy's count, if all others have caught up.
+// planShrinkage removes replicas above the policy's count, if all others have caught up. A drained
+// node may stop at any time, so a removal waits if the undrained ones would be no majority afterwards.
 func (p *planner) planShrinkage() {
 	for _, part := range p.partitions {
-		if part.hasSurplus() && part.isSettled() && p.hasCapacity(ActionRemoveReplica) {
-			p.addRemoval(part, p.selectSurplusReplica(part))
+		if !part.hasSurplus() || !part.isSettled() || !p.hasCapacity(ActionRemoveReplica) {
+			continue
+		}
+		from := p.selectSurplusReplica(part)
+		if part.HasMajorityAfterRemoval(from.ID, func(id uint64) bool {
+			return slices.ContainsFunc(part.replicas, func(n *node) bool { return n.ID == id && !n.IsDraining })
+		}) {
+			p.addRemoval(part, from)
 		}
 	}
 }
 
-// selectSurplusReplica prefers to leave the best placement, then to keep the leader, then to relieve a full node.
+// selectSurplusReplica prefers to leave the best placement, then to keep the undrained nodes, then to keep
+// the leader, then to relieve a full node.
 func (p *planner) selectSurplusReplica(part *partition) *node {
 	getCost := func(n *node) []float64 {
 		cost := []float64{float64(p.topology.GetPartitionCost(appendLocations(nil, part.replicas, n), part.voterCount)), 0, -n.getFill(0)}
-		if n == part.leader {
+		if n.IsDraining {
+			cost[1] = -1
+		} else if n == part.leader {
 			cost[1] = 1
 		}
 		return cost
