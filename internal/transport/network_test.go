@@ -138,7 +138,7 @@ func TestNewProcessSupersedesPreviousOne(t *testing.T) {
 
 	// This connection's first message is delayed until after the restart.
 	greeting := hello{Kind: kindPeer, Class: env.ClassBulk, Source: previous.options.Local, DestinationID: 1}
-	session, err := dialSession(t.Context(), connectToPeer, receiver.getAddress(), nil, greeting)
+	session, err := dialSession(t.Context(), peerDialer{}.connectToPeer, receiver.getAddress(), nil, greeting)
 	require.NoError(t, err)
 	delayed := &Conn{maxSendBytes: api.MaxPeerMessageBytes}
 	require.NoError(t, delayed.attach(session, 0))

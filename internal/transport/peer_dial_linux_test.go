@@ -18,7 +18,7 @@ func TestDialOfSilentPeerHoldsFewDescriptors(t *testing.T) {
 	dropInput(t, raw)
 	result := make(chan error, 1)
 	go func() {
-		_, err := connectToPeer(t.Context(), "tcp", listener.Addr().String())
+		_, err := peerDialer{}.connectToPeer(t.Context(), "tcp", listener.Addr().String())
 		result <- err
 	}()
 	// State 02 is SYN_SENT.
