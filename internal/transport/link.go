@@ -23,11 +23,6 @@ import (
 const (
 	// redialInterval is the least time between two dials of one link.
 	redialInterval = 50 * time.Millisecond
-	// peerConnectTimeout bounds the round-trip time between nodes.
-	peerConnectTimeout = 700 * time.Millisecond
-	// peerUserTimeout ends a connection before its retransmissions back off to
-	// more than a second, so a healed network is in use again within one.
-	peerUserTimeout = time.Second
 )
 
 var (
@@ -41,7 +36,8 @@ type link struct {
 	network *Network
 	nodeID  uint64
 	class   env.Class
-	// loggedState and firstDialFailureTime are used by run only.
+	// dialer, loggedState and firstDialFailureTime are used by run only.
+	dialer               peerDialer
 	loggedState          string
 	firstDialFailureTime time.Time
 
@@ -189,7 +185,9 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	}
 	options := &l.network.options
 	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID, gate: options.Gate}
-	session, err := dialSession(dialContext, connectToPeer, address, l.network.getTLSConfig(), greeting)
+	startTime := time.Now()
+	session, err := dialSession(dialContext, l.dialer.connectToPeer, address, l.network.getTLSConfig(), greeting)
+	l.dialer = l.dialer.adaptTimeout(time.Since(startTime), err)
 	if conflict, isConflict := errors.AsType[*processepoch.Conflict](err); isConflict {
 		options.HandleConflict(l.nodeID, conflict, l.network.wasAdmitted.Load())
 		return &RefusedError{Reason: conflict.Error()}

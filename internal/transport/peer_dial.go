@@ -2,19 +2,61 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
+const (
+	// peerConnectTimeout is that of a first dial, which maxPeerConnectTimeout bounds for later ones.
+	peerConnectTimeout, maxPeerConnectTimeout = 700 * time.Millisecond, 5 * time.Second
+	// peerUserTimeout, plus two round trips, ends a connection before its retransmissions back
+	// off to more than a second, so a healed network is in use again within one.
+	peerUserTimeout = time.Second
+)
+
+// peerDialer adapts the timeout of a link's dials to its round trip.
+type peerDialer struct {
+	// extraTimeout is added to peerConnectTimeout.
+	extraTimeout time.Duration
+}
+
+// adaptTimeout returns the dialer that follows a dial and handshake of duration. A timeout doubles the next.
+func (d peerDialer) adaptTimeout(duration time.Duration, err error) peerDialer {
+	if err == nil {
+		d.extraTimeout = duration
+	} else if isTimeout(err) {
+		d.extraTimeout = 2*d.extraTimeout + peerConnectTimeout
+	}
+	return peerDialer{min(d.extraTimeout, maxPeerConnectTimeout-peerConnectTimeout)}
+}
+
+// dialTCP sets the connection's user timeout from the round trip of its dial.
+func dialTCP(ctx context.Context, timeout time.Duration, network, address string) (net.Conn, error) {
+	startTime := time.Now()
+	conn, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := conn.(*net.TCPConn).SyscallConn()
+	if err == nil {
+		err = SetUserTimeout(socket, peerUserTimeout+2*time.Since(startTime))
+	}
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
 // connectFunction opens a TCP connection, like net.Dialer.DialContext.
 type connectFunction func(ctx context.Context, network, address string) (net.Conn, error)
 
-// connectToPeer runs one attempt for peerConnectTimeout, and beside it a series of attempts
+// connectToPeer runs one attempt for the whole timeout, and beside it a series of attempts
 // of redialInterval each, so it holds two descriptors at most. The kernel would repeat a lost
 // SYN only after a second, and a returning peer cannot vote until it is connected.
-func connectToPeer(ctx context.Context, network, address string) (net.Conn, error) {
+func (d peerDialer) connectToPeer(ctx context.Context, network, address string) (net.Conn, error) {
 	type attempt struct {
 		conn net.Conn
 		err  error
@@ -33,13 +75,13 @@ func connectToPeer(ctx context.Context, network, address string) (net.Conn, erro
 		}
 	}
 	go func() {
-		reportResult(newDialer(peerConnectTimeout, peerUserTimeout).DialContext(ctx, network, address))
+		reportResult(dialTCP(ctx, peerConnectTimeout+d.extraTimeout, network, address))
 	}()
 	go func() {
 		// These failures decide nothing, since the round trip may exceed their timeout.
 		for dialTime := time.Now(); wait.SleepUntil(ctx, dialTime.Add(redialInterval)) == nil; {
 			dialTime = time.Now()
-			if conn, err := newDialer(redialInterval, peerUserTimeout).DialContext(ctx, network, address); err == nil {
+			if conn, err := dialTCP(ctx, redialInterval, network, address); err == nil {
 				reportResult(conn, nil)
 				return
 			}

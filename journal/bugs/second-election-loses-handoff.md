@@ -29,7 +29,7 @@ A leader now logs why it took over without a handoff. A switch passes on the age
 | Let only an entry of a serving leader consume the handoff | Unsafe. A leader executes statements without logging them, so its successor would revive a context without them. As a planted bug, it commits half a payment at the first seeds |
 | Log a second entry before serving | Not built. It adds a round trip to each switch, and its own commit has the same window |
 | Keep the handoff only across a replica's own terms | Not enough with five voters, of which another may win |
-| Add the round trip to the catch-up's limit | Removed again. A stall inflates the measurement, and the limit already grows while the leader serves |
+| Add the latest round trip to the catch-up's limit | A stall inflates that measurement. The limit uses the lowest of the last four |
 
 ## A target that pauses after its election
 

@@ -153,7 +153,9 @@ func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 	case m.log.isSlow(logBaseline, schedulingDelay):
 		m.recordDegradation(api.SlowDiskPrefix+": a log write", m.log.getLowest(), logBaseline, now+recoveryDuration)
 	// A link that was never faster is long, as between zones, and not slow.
-	case m.cpu.deniedCount == 0 && m.link.isSlow(linkBaseline, max(schedulingDelay, m.queueing.getHighest(), getLowerMedian(minRoundTrips))):
+	// Nothing excuses a round trip that is longer than the timeout of a failure.
+	case m.cpu.deniedCount == 0 && m.link.isSlow(linkBaseline, max(schedulingDelay, m.queueing.getHighest(), getLowerMedian(minRoundTrips))),
+		m.link.isSlow(linkBaseline, echoTimeout/slowFactor):
 		m.recordDegradation("network is slow: a round trip", m.link.getLowest(), linkBaseline, now+recoveryDuration)
 	case now >= m.recoveryTime, degradedCount > 1 && 2*degradedCount > reachableCount:
 		m.degradation, m.recoveryTime = "", 0

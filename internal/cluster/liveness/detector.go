@@ -22,6 +22,9 @@ const (
 	// echoTimeout is the age at which a peer's last echo makes it unreachable. It finds
 	// one-way cuts, and limits the silence to between 500 and 700 ms.
 	echoTimeout = 650 * time.Millisecond
+	// maxUsualRoundTrip is the part of echoTimeout that the round trip may take. The rest of a longer
+	// one, up to maxRoundTrip, does not count towards an echo's age once it has lasted.
+	maxUsualRoundTrip, maxRoundTrip = echoTimeout - minSilenceTimeout, 10 * time.Second
 	// lateTickDelay is the gap between ticks that shows that this process was
 	// paused or starved. Silence during such a gap is not held against peers.
 	lateTickDelay = 250 * time.Millisecond
@@ -39,7 +42,10 @@ type peerState struct {
 	silenceTime time.Duration
 	// roundTrip is the latest measurement and minRoundTrip the lowest, or 0.
 	roundTrip, minRoundTrip time.Duration
-	// echoTime is the send time of the newest of our pings that the peer echoed.
+	// roundTrips holds spaced measurements, also of echoes that were too old. Pings that arrive
+	// together after an outage therefore show no lasting delay.
+	roundTrips latencyWindow
+	// echoTime is the send time of the newest of our pings that the peer echoed, plus any allowance.
 	echoTime time.Duration
 	// disconnectTime makes echoes of earlier pings count for nothing.
 	disconnectTime time.Duration
@@ -196,16 +202,11 @@ func (d *Detector) HandlePing(nodeID uint64, ping *peerpb.Ping, now time.Duratio
 	if ping.Monitoring {
 		peer.replyDeadline = now + replyDuration
 	}
-	echoTime := time.Duration(ping.EchoTime)
-	if ping.EchoIncarnation == d.Self.Incarnation && echoTime > peer.disconnectTime && now-echoTime < echoTimeout {
-		peer.echoTime, peer.isReachable = max(peer.echoTime, echoTime), true
+	if ping.EchoIncarnation == d.Self.Incarnation && time.Duration(ping.EchoTime) > peer.disconnectTime && peer.recordEcho(ping, now) {
 		// The echo of a returning peer is as old as its absence. It gets a whole timeout
 		// for a newer one, or it would be suspected just after it has accepted leaders.
-		if isAfterSilence || !wasReachable {
+		if peer.isReachable = true; isAfterSilence || !wasReachable {
 			peer.echoTime = now
-		}
-		if ping.EchoDelay > 0 {
-			peer.recordRoundTrip(now - echoTime - time.Duration(ping.EchoDelay))
 		}
 	}
 	// An early reply completes the exchange of echoes with a returning peer in two
@@ -214,6 +215,23 @@ func (d *Detector) HandlePing(nodeID uint64, ping *peerpb.Ping, now time.Duratio
 		d.sendPing(nodeID, now)
 	}
 	return d.evaluatePeer(peer, now) != d.view[nodeID]
+}
+
+// recordEcho reports whether the echo in ping proves that the link works both ways.
+func (p *peerState) recordEcho(ping *peerpb.Ping, now time.Duration) (isRecent bool) {
+	echoTime := time.Duration(ping.EchoTime)
+	roundTrip := max(now-echoTime-time.Duration(ping.EchoDelay), 1)
+	if ping.EchoDelay > 0 && roundTrip <= maxRoundTrip && now-p.roundTrips.lastTime >= PingInterval/2 {
+		p.roundTrips.addSample(roundTrip, now)
+	}
+	echoTime += max(min(roundTrip, p.roundTrips.getLowest())-maxUsualRoundTrip, 0)
+	if now-echoTime >= echoTimeout {
+		return false
+	}
+	if p.echoTime = max(p.echoTime, echoTime); ping.EchoDelay > 0 {
+		p.recordRoundTrip(roundTrip)
+	}
+	return true
 }
 
 // HavePeersEchoed reports whether every reachable peer has received a ping that was

@@ -11,7 +11,8 @@
 // they wake once for all pings. A ping counts only if it echoes a
 // recent ping of the receiver, which detects one-way cuts. A peer is suspected 450 ms after its
 // last ping, or at once when its connection closes. Recent scheduling delays and round trips
-// extend that timeout to at most 700 ms. After a timeout of a peer's data or control connection,
+// extend that timeout to at most 700 ms. A lasting round trip of up to 10 s is no failure, since a
+// quorum may need that peer: its echoes only have to keep arriving. After a timeout of a peer's data or control connection,
 // the transport puts 9 KiB of padding before the next ping, so a link that loses only large
 // packets counts as cut.
 //

@@ -7,7 +7,8 @@ import (
 
 // timing holds the recent delays of one peer.
 type timing struct {
-	roundTrip time.Duration
+	// roundTrip is the latest measurement, and lastingRoundTrip the lowest of the last few.
+	roundTrip, lastingRoundTrip time.Duration
 	// toleratedPause is the silence after which the peer would be suspected.
 	toleratedPause time.Duration
 }
@@ -27,7 +28,7 @@ func (t *Timings) getSlowest(nodeIDs []uint64) timing {
 	}
 	for _, id := range nodeIDs {
 		peer := (*t.peers.Load())[id]
-		slowest = timing{max(slowest.roundTrip, peer.roundTrip), max(slowest.toleratedPause, peer.toleratedPause)}
+		slowest = timing{max(slowest.roundTrip, peer.roundTrip), max(slowest.lastingRoundTrip, peer.lastingRoundTrip), max(slowest.toleratedPause, peer.toleratedPause)}
 	}
 	return slowest
 }
@@ -35,6 +36,11 @@ func (t *Timings) getSlowest(nodeIDs []uint64) timing {
 // GetRoundTrip returns the longest of the latest round trips to nodeIDs.
 func (t *Timings) GetRoundTrip(nodeIDs ...uint64) time.Duration {
 	return t.getSlowest(nodeIDs).roundTrip
+}
+
+// GetLastingRoundTrip returns the round trip to nodeID without the effect of a short stall.
+func (t *Timings) GetLastingRoundTrip(nodeID uint64) time.Duration {
+	return t.getSlowest([]uint64{nodeID}).lastingRoundTrip
 }
 
 // GetResponseTimeout returns the time for two round trips to nodeIDs, and for the longest pause after
@@ -48,7 +54,7 @@ func (d *Detector) publishTimings() {
 	peers := make(map[uint64]timing, len(d.peers))
 	for id, peer := range d.peers {
 		if peer.isReachable {
-			peers[id] = timing{peer.roundTrip, min(d.getSilenceDeadline(peer)-peer.silenceTime, echoTimeout)}
+			peers[id] = timing{peer.roundTrip, peer.roundTrips.getLowest(), min(d.getSilenceDeadline(peer)-peer.silenceTime, echoTimeout)}
 		}
 	}
 	d.Self.Timings.peers.Store(&peers)

@@ -68,7 +68,7 @@ func (s *Switcher) advanceCopy() {
 		if attempt.purpose != purposeSplit {
 			s.finishCopy()
 		}
-	case s.config.Loop.Now()-attempt.probeTime > catchUpTimeout:
+	case s.config.Loop.Now()-attempt.probeTime > catchUpTimeout+2*s.getTimings().GetLastingRoundTrip(attempt.targetID):
 		s.handleCopyTimeout()
 	case target != nil && len(progress.pendingIndexes) == 0 && commitIndex >= progress.lastIndex && !target.NeedsHeartbeat():
 		// The heartbeat carries the commit index, and its answer the applied index.

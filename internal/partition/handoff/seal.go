@@ -36,9 +36,9 @@ func (s *Switcher) advanceSeal() {
 }
 
 func (s *Switcher) hasTargetFailed() bool {
-	targetID, timings := s.attempt.targetID, s.scheduler.view[s.config.NodeID].Timings
+	targetID := s.attempt.targetID
 	unsentBytes := s.replica.Log.GetBytesAfter(s.getFollower(targetID).GetMatchIndex())
-	timeout := timings.GetResponseTimeout(s.getDescriptor().Voters...) + time.Duration(unsentBytes)*time.Second/takeOverBytesPerSecond
+	timeout := s.getTimings().GetResponseTimeout(s.getDescriptor().Voters...) + time.Duration(unsentBytes)*time.Second/takeOverBytesPerSecond
 	return s.config.Loop.Now()-s.attempt.phaseTime > timeout || !s.scheduler.view[targetID].IsHealthy()
 }
 

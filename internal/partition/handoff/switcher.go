@@ -6,6 +6,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
@@ -16,7 +17,7 @@ const (
 	MaxDrainWindow = 500 * time.Millisecond
 	// catchUpTimeout is how long a switch waits for its target, while serving.
 	catchUpTimeout = 3 * time.Second
-	// maxTargetLag is the time within which the target must acknowledge the log's
+	// maxTargetLag, plus the round trip, is the time within which the target must acknowledge the log's
 	// end, since the partition pauses for about that long.
 	maxTargetLag = 100 * time.Millisecond
 )
@@ -102,6 +103,8 @@ func (s *Switcher) getDescriptor() *api.Descriptor { return s.source.GetLeaderSt
 func (s *Switcher) getFollower(nodeID uint64) *replication.Follower {
 	return s.replica.Followers.GetFollower(nodeID)
 }
+
+func (s *Switcher) getTimings() *liveness.Timings { return s.scheduler.view[s.config.NodeID].Timings }
 
 // IsActive reports whether a switch, or the copy of a split, is in progress.
 func (s *Switcher) IsActive() bool { return s.attempt != nil }
@@ -282,17 +285,17 @@ func (s *Switcher) AdvanceSwitch() {
 
 func (s *Switcher) advanceCatchUp(isTargetReady bool) {
 	attempt, target := s.attempt, s.getFollower(s.attempt.targetID)
-	now := s.config.Loop.Now()
+	now, roundTrip := s.config.Loop.Now(), s.getTimings().GetLastingRoundTrip(attempt.targetID)
 	isCurrent := target.GetResponseCount() > attempt.probeResponseCount && target.GetMatchIndex() >= attempt.probeIndex
 	switch {
 	case attempt.isEvacuation && s.scheduler.view[s.config.NodeID].IsPreferredLeader():
 		// After a stall of several nodes, the first to recover would otherwise get all their leaders.
 		s.abandonSwitch()
-	case now-attempt.phaseTime > catchUpTimeout:
+	case now-attempt.phaseTime > catchUpTimeout+2*roundTrip:
 		s.abandonSwitch()
 	case !isCurrent || !isTargetReady || s.source.GetLeaderStatus().IsChangingMembership:
 	case !s.scheduler.view[s.config.NodeID].IsStalled && s.transactions.DelaysSwitch(attempt.phaseTime):
-	case now-attempt.probeTime > maxTargetLag+(now-attempt.phaseTime)/4 || s.replica.Log.GetBytesAfter(target.GetAppliedIndex()) > 2*replication.MaxFollowerLagBytes:
+	case now-attempt.probeTime > maxTargetLag+roundTrip+(now-attempt.phaseTime)/4 || s.replica.Log.GetBytesAfter(target.GetAppliedIndex()) > 2*replication.MaxFollowerLagBytes:
 		s.probeTarget()
 	default:
 		s.startHandoff()
