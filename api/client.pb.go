@@ -4020,7 +4020,7 @@ type Drain struct {
 	Enabled bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
 	// As in GetNodeStatus.
 	MinPartitionId uint64 `protobuf:"varint,11,opt,name=min_partition_id,json=minPartitionId,proto3" json:"min_partition_id,omitempty"`
-	// Counts the node's Drain requests from 1. With another value the request has no effect, and is answered
+	// Counts the Drain requests of the node's process. With another value the request has no effect, and is answered
 	// with next_drain_version. 0 is always accepted. A node of format version 4 ignores it.
 	Version       uint64 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields

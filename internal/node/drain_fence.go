@@ -2,7 +2,8 @@ package node
 
 import "github.com/handoffdb/handoffdb/api"
 
-// drainFence orders the api.Drain requests of one process, whose connections end with it.
+// drainFence orders the api.Drain requests of one process. Its count starts at a random number, so
+// it also refuses those for an earlier process.
 //
 // Invariant: a request has no effect after a later one, or after its own refusal. A delayed drain would
 // otherwise follow the undrain that reverts it, and a delayed undrain could precede a stop.
