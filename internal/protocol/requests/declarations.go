@@ -3,51 +3,53 @@ package requests
 import "github.com/handoffdb/handoffdb/api"
 
 var (
-	statementType        = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitStatement, classify: classifyStatement, validate: validateStatement, IsDroppedIfLate: true}
-	commitType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitCommit, classify: classifyCommit, validate: validateCommit, IsDroppedIfLate: true}
-	finishType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitFinish, classify: classifyAsUrgent, validate: validateFinish, IsOneWay: true}
-	releaseType          = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitRelease, classify: classifyAsUrgent, validate: validateRelease}
-	keepAliveType        = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitKeepAlive, classify: classifyAsStarted, IsOneWay: true}
-	statusType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitStatus, classify: classifyStatus, validate: validateStatus}
-	plainStatusType      = Type{Handler: HandlerTransactions, Access: AccessRead, visitScope: visitStatus, classify: classifyStatus, validate: validateStatus}
-	listTransactionsType = Type{Handler: HandlerTransactions, Access: AccessInspect, classify: classifyAsBulk, IsListing: true}
-	recordNoticeType     = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsStarted, validate: validateRecordNotice, IsOneWay: true}
-	resolveAbsentType    = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsBulk}
+	statementType        = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitStatement, classify: classifyStatement, validate: validateStatement, IsDroppedIfLate: true, lateCopy: fencedBy("the sequence of its context, then the record of its transaction")}
+	commitType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitCommit, classify: classifyCommit, validate: validateCommit, IsDroppedIfLate: true, lateCopy: fencedBy("the record of its transaction")}
+	finishType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitFinish, classify: classifyAsUrgent, validate: validateFinish, IsOneWay: true, lateCopy: idempotent}
+	releaseType          = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitRelease, classify: classifyAsUrgent, validate: validateRelease, lateCopy: idempotent}
+	keepAliveType        = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitKeepAlive, classify: classifyAsStarted, IsOneWay: true, lateCopy: idempotent}
+	statusType           = Type{Handler: HandlerTransactions, Access: AccessWrite, visitScope: visitStatus, classify: classifyStatus, validate: validateStatus, lateCopy: idempotent}
+	plainStatusType      = Type{Handler: HandlerTransactions, Access: AccessRead, visitScope: visitStatus, classify: classifyStatus, validate: validateStatus, lateCopy: idempotent}
+	listTransactionsType = Type{Handler: HandlerTransactions, Access: AccessInspect, classify: classifyAsBulk, IsListing: true, lateCopy: idempotent}
+	recordNoticeType     = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsStarted, validate: validateRecordNotice, IsOneWay: true, lateCopy: idempotent}
+	resolveAbsentType    = Type{Handler: HandlerResolver, Access: AccessAdminister, classify: classifyAsBulk, lateCopy: idempotent}
 
-	readType         = Type{Handler: HandlerReads, Access: AccessRead, visitScope: visitRead, classify: classifyByPriority, validate: validateRead, IsDroppedIfLate: true}
-	snapshotReadType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitRead, classify: classifyByPriority, validate: validateRead, IsDroppedIfLate: true}
-	pinType          = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitPin, classify: classifyBySize, validate: validatePin, IsDroppedIfLate: true}
+	readType         = Type{Handler: HandlerReads, Access: AccessRead, visitScope: visitRead, classify: classifyByPriority, validate: validateRead, IsDroppedIfLate: true, lateCopy: idempotent}
+	snapshotReadType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitRead, classify: classifyByPriority, validate: validateRead, IsDroppedIfLate: true, lateCopy: idempotent}
+	pinType          = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitPin, classify: classifyBySize, validate: validatePin, IsDroppedIfLate: true, lateCopy: unfenced("pins a closed snapshot again until its timeout")}
 	// An Unpin must not overtake its Pin, so they have the same class. Only the opener of a snapshot knows its random ID.
-	unpinType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateUnpin, IsOneWay: true}
+	unpinType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateUnpin, IsOneWay: true, lateCopy: idempotent}
 	// A client that relays a cut can delay commits and advance clocks, as a transaction can.
-	cutType     = Type{Handler: HandlerCuts, Access: AccessWrite, classify: classifyAsUrgent}
-	restoreType = Type{Handler: HandlerRestore, Access: AccessAdminister, classify: classifyAsBulk, validate: validateRestore}
+	cutType     = Type{Handler: HandlerCuts, Access: AccessWrite, classify: classifyAsUrgent, lateCopy: fencedBy("the IDs of its cut and group, and its attempt number")}
+	restoreType = Type{Handler: HandlerRestore, Access: AccessAdminister, classify: classifyAsBulk, validate: validateRestore, lateCopy: fencedBy("its generation")}
 
-	acquirePermitsType = Type{Handler: HandlerAdmission, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
-	feedLookupType     = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateGetFeeds}
-	feedListingType    = Type{Handler: HandlerFeeds, Access: AccessInspect, classify: classifyBySize, validate: validateGetFeeds}
-	updateFeedType     = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateFeed}
-	syncFeedsType      = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncFeeds}
-	readChangesType    = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitReadChanges, classify: classifyBySize, validate: validateReadChanges}
+	acquirePermitsType = Type{Handler: HandlerAdmission, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, lateCopy: idempotent}
+	feedLookupType     = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateGetFeeds, lateCopy: idempotent}
+	feedListingType    = Type{Handler: HandlerFeeds, Access: AccessInspect, classify: classifyBySize, validate: validateGetFeeds, lateCopy: idempotent}
+	updateFeedType     = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateFeed, lateCopy: fencedBy("the ID of its feed")}
+	syncFeedsType      = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncFeeds, lateCopy: fencedBy("the version of its catalog")}
+	readChangesType    = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitReadChanges, classify: classifyBySize, validate: validateReadChanges, lateCopy: idempotent}
 
-	snapshotLookupType  = Type{Handler: HandlerSnapshotCatalog, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateGetSnapshots}
-	snapshotListingType = Type{Handler: HandlerSnapshotCatalog, Access: AccessInspect, classify: classifyBySize, validate: validateGetSnapshots}
-	updateSnapshotType  = Type{Handler: HandlerSnapshotCatalog, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateSnapshot}
-	syncSnapshotsType   = Type{Handler: HandlerSnapshots, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncSnapshots}
+	snapshotLookupType  = Type{Handler: HandlerSnapshotCatalog, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateGetSnapshots, lateCopy: idempotent}
+	snapshotListingType = Type{Handler: HandlerSnapshotCatalog, Access: AccessInspect, classify: classifyBySize, validate: validateGetSnapshots, lateCopy: idempotent}
+	updateSnapshotType  = Type{Handler: HandlerSnapshotCatalog, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateSnapshot, lateCopy: fencedBy("the ID of its snapshot")}
+	syncSnapshotsType   = Type{Handler: HandlerSnapshots, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncSnapshots, lateCopy: fencedBy("the version of its catalog")}
 
-	locateType    = Type{Handler: HandlerLeader, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
-	placementType = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent}
-	splitType     = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit}
+	locateType    = Type{Handler: HandlerLeader, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, lateCopy: idempotent}
+	placementType = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: unfenced("repeats a switch or move that has been undone")}
+	logCheckType  = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: idempotent}
+	splitType     = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit, lateCopy: idempotent}
 
-	routeLookupType  = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent}
-	routeListingType = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, IsListing: true}
+	routeLookupType  = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, lateCopy: idempotent}
+	routeListingType = Type{Handler: HandlerNode, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, IsListing: true, lateCopy: idempotent}
 	// Only the client of a session knows its random ID.
-	renewLeaseType         = Type{Handler: HandlerNode, Access: AccessWrite, visitScope: visitNothing, classify: classifyAsUrgent}
-	nodeStatusType         = Type{Handler: HandlerNode, Access: AccessInspect, classify: classifyAsUrgent, IsListing: true}
-	listingNodeCommandType = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, IsListing: true}
-	nodeCommandType        = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent}
-	backupTaskType         = Type{Handler: HandlerProcess, Access: AccessAdminister, classify: classifyAsUrgent}
-	recoveryType           = Type{Handler: HandlerRecovery, Access: AccessAdminister, classify: classifyAsUrgent}
+	renewLeaseType         = Type{Handler: HandlerNode, Access: AccessWrite, visitScope: visitNothing, classify: classifyAsUrgent, lateCopy: fencedBy("its sequence")}
+	nodeStatusType         = Type{Handler: HandlerNode, Access: AccessInspect, classify: classifyAsUrgent, IsListing: true, lateCopy: idempotent}
+	listingNodeCommandType = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, IsListing: true, lateCopy: idempotent}
+	drainType              = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, IsListing: true, lateCopy: fencedBy("its version")}
+	nodeCommandType        = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: idempotent}
+	backupTaskType         = Type{Handler: HandlerProcess, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: fencedBy("the generation of a task that is not idempotent")}
+	recoveryType           = Type{Handler: HandlerRecovery, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: fencedBy("the version and run of the node's lock")}
 
 	undeclaredType = Type{Access: AccessAdminister, classify: classifyAsUrgent, validate: refuseUndeclared}
 )
@@ -115,8 +117,10 @@ func Describe(request *api.Request) *Type {
 		return &syncSnapshotsType
 	case *api.Request_Locate:
 		return &locateType
-	case *api.Request_TransferLeader, *api.Request_MoveReplica, *api.Request_LogCheck:
+	case *api.Request_TransferLeader, *api.Request_MoveReplica:
 		return &placementType
+	case *api.Request_LogCheck:
+		return &logCheckType
 	case *api.Request_Split:
 		return &splitType
 	case *api.Request_GetRoutes:
@@ -126,7 +130,9 @@ func Describe(request *api.Request) *Type {
 		return &routeLookupType
 	case *api.Request_GetNodeStatus:
 		return &nodeStatusType
-	case *api.Request_Drain, *api.Request_FindSplitKey, *api.Request_GetDigest:
+	case *api.Request_Drain:
+		return &drainType
+	case *api.Request_FindSplitKey, *api.Request_GetDigest:
 		return &listingNodeCommandType
 	case *api.Request_Announce, *api.Request_Leave, *api.Request_AcceptLoss, *api.Request_Bootstrap:
 		return &nodeCommandType

@@ -1,10 +1,10 @@
 // Package requests declares each type of api.Request in one place, Describe: the component that
-// executes it, who may send it, the keys and transactions that it uses, its scheduling class and its
-// validation. The server, the node, the replicas and the transaction manager all route by that declaration.
+// executes it, who may send it, the keys and transactions that it uses, its scheduling class, its
+// validation and the effect of a late copy. The server, the node, the replicas and the transaction manager all route by that declaration.
 //
 // To add a request type, add its message to the body of api.Request, declare it in Describe,
 // and execute it in the component that its Handler names. Until it is declared, it is refused
-// as invalid, and TestEveryTypeIsDeclared fails.
+// as invalid, and TestEveryTypeIsDeclared fails. TestLateCopySeeds, in the simulator, fails until it sends the type.
 //
 // The package depends on no component, so a client may import it.
 package requests
@@ -74,6 +74,8 @@ type Type struct {
 	// IsListing is set if a node reserves the memory of a large response before it executes the request.
 	IsListing bool
 
+	// lateCopy says why a copy is harmless that arrives after its sender has continued or given up.
+	lateCopy copyRule
 	// visitScope is nil unless the request is limited to the keys and transactions that it names.
 	visitScope func(*api.Request, ScopeVisitor)
 	// classify also gets requests that are not valid.

@@ -40,6 +40,7 @@ var plantedScenarios = []struct {
 }{
 	{"TestSeeds", sim.RunSeed, plantedBugs},
 	{"TestReplicaCheckSeeds", runReplicaCheckSeed, plantedDigestBugs},
+	{"TestLateCopySeeds", runLateCopySeed, plantedLateCopyBugs},
 	{"TestRangeSeeds", runRangeSeed, plantedRangeBugs},
 	{"TestWrongClockSeeds", runWrongClockSeed, plantedWallClockBugs},
 	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
