@@ -24,6 +24,12 @@ func (r *Runner) RepeatReport(ctx context.Context) (*Plan, error) {
 			reader.clocks[partition.Id], selection.maxTimestamp = period.SurvivingClock, max(selection.maxTimestamp, period.ResumedClock)
 		}
 	}
+	// An interrupted run may have left another partition with a replaced ID.
+	for _, partition := range plan.earlierLosses {
+		for _, id := range partition.ReplacedIds {
+			reader.clocks[id] = 0
+		}
+	}
 	if len(plan.earlierLosses) == 0 {
 		return plan, nil
 	}
@@ -48,7 +54,7 @@ func (r *Runner) RepeatReport(ctx context.Context) (*Plan, error) {
 func (p *Plan) precedesEarlierLoss(record *api.IncompleteTransaction) bool {
 	return slices.ContainsFunc(record.Participants, func(id uint64) bool {
 		switch partition := p.survey.Partitions[id]; {
-		case partition == nil:
+		case partition == nil || slices.ContainsFunc(p.earlierLosses, func(other *api.Descriptor) bool { return slices.Contains(other.ReplacedIds, id) }):
 			return true
 		case partition.LossPeriod == nil:
 			return false
