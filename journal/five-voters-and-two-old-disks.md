@@ -41,7 +41,7 @@ the same positions. In 8 of 30 seeds node 1 rejoined with other rows, and nothin
 With five replicas, each one now logs a point in its first term after any member's recovery. `TestOmittedVoterReportsDivergenceWithinOneTerm` passed 100 seeds.
 Three runs of each build on real processes served the old row and then reported the loss. None of them ended in the same term.
 
-By reading, a coincidence remains: the old branch has applied exactly up to the first entry of the new leader's term, in that term, and the new branch has
+A coincidence remained, and was [fixed later](bugs/coinciding-logs-hide-divergence.md): the old branch has applied exactly up to the first entry of the new leader's term, in that term, and the new branch has
 earlier entries that the old one lacks. A voter that has the entry but not its commit has no evidence at all.
 
 ## A dropped tail beside two recovered voters

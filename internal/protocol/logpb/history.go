@@ -9,10 +9,11 @@ import (
 // maxHistoryPointCount bounds PartitionState.HistoryPoints.
 const maxHistoryPointCount = 8
 
-// AddHistoryPoint appends point, and drops the oldest one beyond maxHistoryPointCount. A point
+// AddHistoryPoint dates and appends point, and drops the oldest one beyond maxHistoryPointCount. A point
 // beside a learner is also kept permanently: old disks can elect a leader only while a replica is
 // not needed for their recovery, and that replica may return at any time.
 func (s *PartitionState) AddHistoryPoint(point *HistoryPoint) {
+	point.Clock = s.Clock
 	s.HistoryPoints = append(s.HistoryPoints[max(len(s.HistoryPoints)+1-maxHistoryPointCount, 0):], point)
 	if len(s.Partition.Learners) > 0 {
 		s.PermanentPoints = append(s.PermanentPoints, point)
@@ -29,7 +30,7 @@ func (s *PartitionState) InheritHistory(parent *PartitionState) {
 
 // DescribeHistory returns the summary of the applied entries.
 func (s *PartitionState) DescribeHistory() *History {
-	history := &History{Generation: s.Partition.Generation, AppliedIndex: s.AppliedIndex, AppliedTerm: s.AppliedTerm}
+	history := &History{Generation: s.Partition.Generation, AppliedIndex: s.AppliedIndex, AppliedTerm: s.AppliedTerm, Clock: s.Clock}
 	if count := len(s.HistoryPoints); count > 0 {
 		history.PointIndex, history.PointNonce = s.HistoryPoints[count-1].Index, s.HistoryPoints[count-1].Nonce
 	}
@@ -64,8 +65,14 @@ func (s *PartitionState) lacksPoint(points []*HistoryPoint, index, nonce uint64)
 // lacksAnyPoint reports whether the log of h, whose last point of that list is at lastIndex, contradicts one of points.
 func (h *History) lacksAnyPoint(points []*HistoryPoint, lastIndex uint64) bool {
 	return slices.ContainsFunc(points, func(point *HistoryPoint) bool {
-		return lastIndex < point.Index && point.Index <= h.AppliedIndex || h.AppliedIndex == point.Index-1 && h.AppliedTerm != point.Term
+		return lastIndex < point.Index && point.Index <= h.AppliedIndex || h.AppliedIndex == point.Index-1 && h.AppliedTerm != point.Term ||
+			h.contradictsClock(point)
 	})
+}
+
+// contradictsClock distinguishes two logs whose positions agree up to the entry before point. The clock never decreases along a log.
+func (h *History) contradictsClock(point *HistoryPoint) bool {
+	return h.Clock != 0 && point.Clock != 0 && (h.AppliedIndex < point.Index && h.Clock > point.Clock || h.AppliedIndex >= point.Index-1 && h.Clock < point.Clock)
 }
 
 // DescribeResumedHistory returns the Descriptor.ResumedHistory of an unsafe recovery from s, which also

@@ -2001,8 +2001,10 @@ type HistoryPoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Also the term of the entry before it.
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term  uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// PartitionState.clock before and after the point. 0 is unknown.
+	Clock         int64 `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2054,6 +2056,13 @@ func (x *HistoryPoint) GetTerm() uint64 {
 func (x *HistoryPoint) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *HistoryPoint) GetClock() int64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -2363,8 +2372,10 @@ type History struct {
 	// Of the last of PartitionState.permanent_points, or 0.
 	PermanentPointIndex uint64 `protobuf:"varint,7,opt,name=permanent_point_index,json=permanentPointIndex,proto3" json:"permanent_point_index,omitempty"`
 	PermanentPointNonce uint64 `protobuf:"fixed64,8,opt,name=permanent_point_nonce,json=permanentPointNonce,proto3" json:"permanent_point_nonce,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// PartitionState.clock. 0 is unknown.
+	Clock         int64 `protobuf:"varint,9,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -2449,6 +2460,13 @@ func (x *History) GetPermanentPointIndex() uint64 {
 func (x *History) GetPermanentPointNonce() uint64 {
 	if x != nil {
 		return x.PermanentPointNonce
+	}
+	return 0
+}
+
+func (x *History) GetClock() int64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -2619,11 +2637,12 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"SplitPoint\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12)\n" +
-	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\"N\n" +
+	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\"d\n" +
 	"\fHistoryPoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"X\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x03R\x05clock\"X\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\bR\rconfiguration\x12\x12\n" +
@@ -2651,7 +2670,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\bLogBatch\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.handoffdb.LogRecordR\arecords\x12\x1f\n" +
 	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01B\v\n" +
-	"\t_draining\"\xbe\x02\n" +
+	"\t_draining\"\xd4\x02\n" +
 	"\aHistory\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2664,7 +2683,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"pointNonce\x12!\n" +
 	"\fhas_diverged\x18\x06 \x01(\bR\vhasDiverged\x122\n" +
 	"\x15permanent_point_index\x18\a \x01(\x04R\x13permanentPointIndex\x122\n" +
-	"\x15permanent_point_nonce\x18\b \x01(\x06R\x13permanentPointNonce*m\n" +
+	"\x15permanent_point_nonce\x18\b \x01(\x06R\x13permanentPointNonce\x12\x14\n" +
+	"\x05clock\x18\t \x01(\x03R\x05clock*m\n" +
 	"\x0fRequestProgress\x12\x1c\n" +
 	"\x18REQUEST_PROGRESS_UNKNOWN\x10\x00\x12\x1d\n" +
 	"\x19REQUEST_PROGRESS_RECEIVED\x10\x01\x12\x1d\n" +
