@@ -26,10 +26,13 @@ The first version exceeded 1.5 GB at 14 million states. An atomic first round, a
 an intact sender's first message made it fit. Terms and logs are reduced to two conflicting quorums. Marks, learners,
 splits, process epochs and responses to a collector's previous process are not modelled.
 
-## Not verified
+## A second disk
 
-**A second disk.** Replies must also restore the counts of the other voters, or a later loss erases a synced count.
-The variant `SECOND_DISK` found no error in 228 million states with hash compaction, but ran out of 9 GB. Its planted bug was not found in as many either, so that search proves little.
+Replies must also restore the counts of the other voters, or a later loss erases a synced count.
+The variant `SECOND_DISK` found no error in 228 million states with hash compaction, but ran out of 9 GB. Its planted bug was not found in as many either, so that search proved little.
+
+The fault was the model's. The step that passes the fault on to the second node could repeat, and reset the bound on restarts each time, so the search never left the growing counts.
+With that step taken once, it is exhaustive in 1.9 million states and finds the planted bug. A first guess, to make each recovery one step, still ran out of memory.
 
 ## Changes of voters
 
@@ -44,7 +47,8 @@ every later one in their logs.
 3. The chosen rule omits one voter only if each configuration has five. It passes with the voters' logs alone as the
    floor: 6.4 million states for 3 to 5, 6.1 for 5 to 3, 8.6 for both, and 9.9 for two demotions and promotions.
 
-Six voters and joint quorums, which a move has, are not modelled. Their quorums have at least three members.
+A move of one of five has six voters, with or without a joint quorum. Both pass with all faults, in 20.7 and 19.7 million states, and a joint quorum that needs
+only one of its majorities loses a commit. The regular check restricts the symmetric nodes, for 6.3 million. `model/move.pml` has the joint quorum of three replicas, with terms.
 
 ## Implementation
 

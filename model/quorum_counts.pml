@@ -6,7 +6,6 @@
  *
  * One node loses its disk and restarts, at any step and up to twice. With SECOND_DISK, it does so once,
  * and another node after the first has caught up. Only the counts of these nodes are modelled.
- * check.sh omits SECOND_DISK, whose search exceeds its memory limit, so that variant is unverified.
  *
  * Macros named BUG_* plant one bug each.
  */
@@ -72,6 +71,7 @@ hidden byte i, j, first_vector, second_vector;
 #define is_faulty (n == faulty_node[0] || n == faulty_node[1])
 #define is_collecting(k) (replica[k].phase == RUNNING && has_bit(replica[k].contributed, k) && !has_bit(replica[k].floor, 1 - k) && !has_quorum[k])
 #define can_restart (n == faulty_node[fault_index] && restart_count < MAX_RESTARTS)
+#define can_pass_fault (n == faulty_node[0] && fault_index == 0 && restart_count == MAX_RESTARTS && self.phase == RUNNING)
 #define is_countable(sender, vector) (sender != n && has_bit(replica[sender].sent[n], vector) && !is_superseded(sender, vector, get_vector(n)))
 /* An intact collector that contributed to the other one could never count a quorum. */
 #define can_contribute(collector) (self.phase == RUNNING && !has_bit(self.contributed | self.floor, 1 - collector) && (n != 1 - collector || is_faulty))
@@ -177,9 +177,9 @@ end:
 	:: d_step { self.phase == FIRST_ROUND -> run_first_round(3) }
 	:: d_step { self.phase == FIRST_ROUND -> run_first_round(4) }
 #ifdef SECOND_DISK
-	:: d_step { n == faulty_node[0] && self.phase == RUNNING && (self.floor & ~self.contributed) == 0 -> fault_index = 1; restart_count = 0 }
+	:: d_step { can_pass_fault && (self.floor & ~self.contributed) == 0 -> fault_index = 1; restart_count = 0 }
 	/* A term, unlike a log position, is durable from the end of the recovery. Collector 1 is a candidate. */
-	:: d_step { n == faulty_node[0] && self.phase == RUNNING && self.floor == 2 -> fault_index = 1; restart_count = 0; self.contributed = self.contributed | 2 }
+	:: d_step { can_pass_fault && self.floor == 2 -> fault_index = 1; restart_count = 0; self.contributed = self.contributed | 2 }
 #endif
 	od
 }
