@@ -67,7 +67,9 @@ final class CallExecutor {
         throw new CallFailure(Status.CANCELLED, "the thread was interrupted");
       } catch (TimeoutException e) {
         gateway.probe.checkIfIdle();
-        boolean isOverdue = System.nanoTime() - startTime > COPY_TIMEOUT_NANOS << doublingCount;
+        long progressTime = copy instanceof GrpcCalls.ResponseFuture<?> stream
+            ? stream.getProgressTime() : startTime;
+        boolean isOverdue = System.nanoTime() - progressTime > COPY_TIMEOUT_NANOS << doublingCount;
         if (isOverdue) {
           gateway.markDegraded();
         }

@@ -14,6 +14,20 @@ import java.util.concurrent.CompletableFuture;
 
 /** Makes gRPC calls outside a Batch stream. */
 final class GrpcCalls {
+  /**
+   * The responses of a call that may have many.
+   *
+   * @param <R> the type of each response
+   */
+  static final class ResponseFuture<R> extends CompletableFuture<List<R>> {
+    private volatile long progressTime = System.nanoTime();
+
+    /** Returns the monotonic time of the latest response, or else of the call's start. */
+    long getProgressTime() {
+      return progressTime;
+    }
+  }
+
   private GrpcCalls() {}
 
   /** Returns a call that has not started. {@code deadline} may be null. */
@@ -34,13 +48,14 @@ final class GrpcCalls {
   static <Q, R> CompletableFuture<List<R>> startCall(
       Channel channel, MethodDescriptor<Q, R> method, Q request, Deadline deadline) {
     ClientCall<Q, R> call = newCall(channel, method, deadline);
-    CompletableFuture<List<R>> future = new CompletableFuture<>();
+    ResponseFuture<R> future = new ResponseFuture<>();
     ClientCalls.asyncServerStreamingCall(call, request, new StreamObserver<R>() {
       private final List<R> responses = new ArrayList<>();
 
       @Override
       public void onNext(R response) {
         responses.add(response);
+        future.progressTime = System.nanoTime();
       }
 
       @Override
