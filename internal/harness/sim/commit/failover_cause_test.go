@@ -97,3 +97,34 @@ func TestRebuildCommitsNoTransactionThatHasEnded(t *testing.T) {
 		})
 	}
 }
+
+// The abort is in no log, so the failover loses it. The commit is serializable.
+func TestKnownIssueIdleExpiredTransactionCommitsAfterFailover(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
+		txn := s.LockKeys(sim.SecondKey)
+		renewals := s.Network.AddFilter(false, func(p *sim.Packet) bool {
+			request, _ := p.Message.(*api.Request)
+			return request.GetRenewLease() != nil
+		})
+		s.SleepFor(2 * api.IdleTimeout)
+		s.Require(s.CountContexts() == 0, "the transaction is open, expected it to have expired")
+		s.Network.RemoveFilter(renewals)
+		failOverSecondPartition(s)
+		err := txn.Commit(s.NewContext(), client.Put(sim.SecondKey, []byte("written")))
+		s.ExpectKnownIssue(err == nil, err)
+	})
+}
+
+func TestKnownIssueUncheckedTokenOfBeginOmitsStatementsAfterFailover(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
+		_, token, err := s.Store.BeginDetached(s.NewContext(), sim.SecondKey, nil, client.WithoutTokenReuseCheck())
+		s.RequireSuccess("begin", err)
+		_, _, err = s.Store.ExecuteDetached(s.NewContext(), token, sim.NewPutStatement(sim.SecondKey, "debit"))
+		s.RequireSuccess("execute", err)
+		failOverSecondPartition(s)
+		err = s.Store.CommitDetached(s.NewContext(), token, client.Put([]byte("z"), []byte("credit")))
+		s.ExpectKnownIssue(err == nil, err)
+	})
+}
