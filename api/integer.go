@@ -5,8 +5,8 @@ import (
 	"strconv"
 )
 
-// maxIntegerBytes is the length of the lowest int64.
-const maxIntegerBytes = 20
+// MaxIntegerBytes is the length of the lowest int64.
+const MaxIntegerBytes = 20
 
 // ParseInteger splits a value that Add can change: a decimal int64, optionally
 // followed by a suffix that begins with a space. The suffix must leave room for
@@ -17,12 +17,12 @@ func ParseInteger(value []byte) (number int64, suffix []byte, ok bool) {
 		digits, suffix = value[:index], value[index:]
 	}
 	number, err := strconv.ParseInt(string(digits), 10, 64)
-	return number, suffix, err == nil && len(suffix) <= MaxValueBytes-maxIntegerBytes
+	return number, suffix, err == nil && len(suffix) <= MaxValueBytes-MaxIntegerBytes
 }
 
 // FormatInteger is the inverse of ParseInteger.
 func FormatInteger(number int64, suffix []byte) []byte {
-	return append(strconv.AppendInt(make([]byte, 0, maxIntegerBytes+len(suffix)), number, 10), suffix...)
+	return append(strconv.AppendInt(make([]byte, 0, MaxIntegerBytes+len(suffix)), number, 10), suffix...)
 }
 
 // AddToInteger returns the value after an Add. It relies on the leader's check that value is absent or an

@@ -35,8 +35,9 @@ type largeCommit struct {
 
 // commitEvaluation is the part of a largeCommit that depends on its locks.
 type commitEvaluation struct {
-	lockedCount, evaluatedCount, addedBytes int
-	areConditionsChecked                    bool
+	lockedCount, evaluatedCount int
+	added                       addedValues
+	areConditionsChecked        bool
 	// writes holds those of the transaction, and the results of the first evaluatedCount mutations.
 	writes writeset.Set
 	// reservedAdds holds the Add of each reservation of the context.
@@ -135,7 +136,7 @@ func (m *Manager) evaluateInSteps(c *transaction, commit *api.Commit) bool {
 		if !m.reserveIfAdmitted(c, mutation.Key) {
 			return false
 		}
-		failure := m.rows.evaluateMutation(c, &progress.writes, mutation, &progress.addedBytes)
+		failure := m.rows.evaluateMutation(c, &progress.writes, mutation, &progress.added)
 		if failure != nil {
 			m.logOutcome(c, failure)
 		}

@@ -49,29 +49,28 @@ func (v *rowView) hasIntent(c *transaction, key []byte) bool {
 // evaluateCommit adds the results of commit's mutations to the writes of c, which holds their locks.
 // It returns nil, or the reason to abort.
 func (v *rowView) evaluateCommit(c *transaction, commit *api.Commit, skipsAdds bool) *api.Outcome {
-	addedBytes := 0
+	var added addedValues
 	for _, mutation := range commit.Mutations {
 		if skipsAdds && isAdd(mutation) {
 			continue
 		}
-		if failure := v.evaluateMutation(c, &c.writes, mutation, &addedBytes); failure != nil {
+		if failure := v.evaluateMutation(c, &c.writes, mutation, &added); failure != nil {
 			return failure
 		}
 	}
 	return c.commit.report.Finish(commit.Conditions)
 }
 
-// evaluateMutation is evaluateCommit for one mutation, with writes in place of those of c. addedBytes
-// sums the values that the mutations have read. A mutation that fails its condition or bound only adds
-// to the report of c.
-func (v *rowView) evaluateMutation(c *transaction, writes *writeset.Set, mutation *api.Mutation, addedBytes *int) *api.Outcome {
+// evaluateMutation is evaluateCommit for one mutation, with writes in place of those of c. A mutation
+// that fails its condition or bound only adds to the report of c.
+func (v *rowView) evaluateMutation(c *transaction, writes *writeset.Set, mutation *api.Mutation, added *addedValues) *api.Outcome {
 	if condition := mutation.GetCondition(); condition != nil {
 		// Validation does not ensure that a write precedes the condition.
 		value := v.readKeyWithWrites(c, writes, condition.Key)
 		if writes.Get(condition.Key) == nil {
-			*addedBytes += len(value.Value)
+			added.byteCount += len(value.Value)
 		}
-		if *addedBytes > api.MaxAddedBytes {
+		if added.byteCount > api.MaxAddedBytes {
 			return c.newInvalidAddOutcome(condition.Key)
 		}
 		if !isSatisfied(condition, value) {
@@ -83,17 +82,22 @@ func (v *rowView) evaluateMutation(c *transaction, writes *writeset.Set, mutatio
 		writes.Put(mutation)
 		return nil
 	}
-	value := v.readKeyWithWrites(c, writes, mutation.Key)
+	value, previous := v.readKeyWithWrites(c, writes, mutation.Key), writes.Get(mutation.Key)
+	if previous == nil {
+		added.byteCount += len(value.Value)
+	}
 	balance, suffix, ok := parseBalance(value)
 	sum := balance + mutation.Delta
-	if *addedBytes += len(value.Value); !ok || (sum < balance) != (mutation.Delta < 0) || *addedBytes > api.MaxAddedBytes {
+	if !ok || (sum < balance) != (mutation.Delta < 0) || added.byteCount > api.MaxAddedBytes {
 		return c.newInvalidAddOutcome(mutation.Key)
 	}
 	if mutation.Floor != nil && sum < *mutation.Floor || mutation.Ceiling != nil && sum > *mutation.Ceiling {
+		// The next Add parses the same value again, whose digits may be padded.
+		added.byteCount += len(previous.GetValue())
 		c.commit.report.AddFailure(mutation.Key)
 		return nil
 	}
-	writes.Put(&api.Mutation{Key: mutation.Key, Value: api.FormatInteger(sum, suffix)})
+	writes.Put(added.newWrite(mutation.Key, previous, sum, suffix))
 	return nil
 }
 
