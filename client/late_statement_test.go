@@ -21,8 +21,8 @@ func TestReadOnlyCommitIsLoggedAfterResentFirstStatement(t *testing.T) {
 	})
 }
 
-// A fence would cost an overloaded node a log entry. No renewal names the context of a late statement.
-func TestRefusedTransactionDoesNotFenceLateStatement(t *testing.T) {
+// Expected to fail: the release on partition 2 must be fenced, since its statement may still arrive.
+func TestKnownIssueRefusedTransactionDoesNotFenceLateStatement(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		fencedCount, unfencedCount := 0, 0
 		s.SetFallback(func(_ string, request *api.Request) *api.Response {
@@ -42,7 +42,7 @@ func TestRefusedTransactionDoesNotFenceLateStatement(t *testing.T) {
 		}
 		s.requireIdleReleaser(time.Second)
 		if fencedCount != 0 || unfencedCount != 1 {
-			s.Errorf("partition 2 got %d fenced and %d unfenced releases, expected 0 and 1", fencedCount, unfencedCount)
+			s.Errorf("partition 2 got %d fenced and %d unfenced releases, expected the known issue: 0 and 1", fencedCount, unfencedCount)
 		}
 	})
 }

@@ -127,3 +127,34 @@ func TestPendingReleasesAreBounded(t *testing.T) {
 		}
 	})
 }
+
+// Expected to fail: a Release must follow the last rollback too, since its Finish may be lost.
+func TestKnownIssueRollbackBeyondPendingLimitIsNotRepeated(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		isReleased := map[TransactionID]bool{}
+		s.SetFallback(func(_ string, request *api.Request) *api.Response {
+			for _, id := range request.GetRelease().GetTransactionIds() {
+				isReleased[TransactionID(id)] = true
+			}
+			return newValues(11, "5")
+		})
+		var transactions [2]*Txn
+		for index := range transactions {
+			// The IDs of a scenario differ only in their start time.
+			time.Sleep(time.Millisecond)
+			transactions[index] = s.client.Begin()
+			s.lockKeys(transactions[index], "a", "5")
+		}
+		filler := txnclient.Release{Deadline: transactions[0].deadline}
+		for range txnclient.MaxPendingReleases - 1 {
+			s.client.releaser.AddRelease(transactions[0].participants[0].span, filler)
+		}
+		for _, txn := range transactions {
+			txn.Rollback()
+		}
+		s.requireIdleReleaser(time.Second)
+		if atLimit, beyondLimit := isReleased[transactions[0].id], isReleased[transactions[1].id]; !atLimit || beyondLimit {
+			s.Errorf("isReleased is %t at the limit and %t beyond it, expected the known issue: true and false", atLimit, beyondLimit)
+		}
+	})
+}
