@@ -13,9 +13,17 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition"
 )
 
-// ExpectKnownIssue requires a failure that docs/known-issues.md lists.
+const absentKnownIssueFormat = "the result is %v, expected the known issue; once it is fixed, require the right result, and remove it from README.md"
+
+// ExpectKnownIssue requires a failure that README.md lists.
 func (s *Script) ExpectKnownIssue(isShown bool, actual any) {
-	s.Require(isShown, "the result is %v, expected the known issue; once it is fixed, require the right result, and remove it from docs/known-issues.md", actual)
+	s.Require(isShown, absentKnownIssueFormat, actual)
+}
+
+// ReportAbsentKnownIssue fails a test that has searched several runs for a failure that README.md lists.
+func ReportAbsentKnownIssue(t *testing.T, actual any) {
+	t.Helper()
+	t.Errorf(absentKnownIssueFormat, actual)
 }
 
 // ScriptSeedCount is how often a script runs, each time with other latencies.
