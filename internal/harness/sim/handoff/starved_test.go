@@ -12,7 +12,7 @@ import (
 const quarterCoreCompetitorCount = 3
 
 // maxStarvedDrainTime is that of the active storm, whose drain takes 0.8 s on a whole core. A commit
-// can wait for most of it; see docs/known-issues.md.
+// can wait for most of it, which TestKnownIssueStarvedDrainDelaysCommits shows.
 const maxStarvedDrainTime = 4 * time.Second
 
 func startActiveStorm(script *sim.Script) *storm {
@@ -23,30 +23,64 @@ func startActiveStorm(script *sim.Script) *storm {
 	return s
 }
 
+// drainStarvedNode requires that every transaction of an active storm commits, and returns the longest commit's duration.
+func drainStarvedNode(t *testing.T, script *sim.Script) time.Duration {
+	s := startActiveStorm(script)
+	s.GetMachine(1).CompetitorCount = quarterCoreCompetitorCount
+	s.startArrivals(stormCommitInterval, s.startCommit)
+	startTime := s.Now
+	s.RequireMaxDuration("the drain", maxStarvedDrainTime, func() { s.RequireSuccess("drain", s.Admin.Drain(s.NewContext(), 1)) })
+	t.Logf("the drain took %v", s.Now-startTime)
+	s.commitRemaining()
+	t.Logf("the slowest commit took %v", s.maxCommitTime)
+	return s.maxCommitTime
+}
+
 func TestStarvedNodeDrainsWithAllTransactions(t *testing.T) {
 	t.Parallel()
-	sim.RunScriptSeeds(t, newStormConfig(), 2, func(script *sim.Script) {
-		s := startActiveStorm(script)
-		s.GetMachine(1).CompetitorCount = quarterCoreCompetitorCount
-		s.startArrivals(stormCommitInterval, s.startCommit)
-		startTime := s.Now
-		s.RequireMaxDuration("the drain", maxStarvedDrainTime, func() { s.RequireSuccess("drain", s.Admin.Drain(s.NewContext(), 1)) })
-		t.Logf("the drain took %v", s.Now-startTime)
-		s.commitRemaining()
-		t.Logf("the slowest commit took %v", s.maxCommitTime)
-		s.Require(s.maxCommitTime <= maxStarvedDrainTime, "the slowest commit took %v, expected at most %v", s.maxCommitTime, maxStarvedDrainTime)
+	sim.RunScriptSeeds(t, newStormConfig(), 2, func(s *sim.Script) {
+		maxCommitTime := drainStarvedNode(t, s)
+		s.Require(maxCommitTime <= maxStarvedDrainTime, "the slowest commit took %v, expected at most %v", maxCommitTime, maxStarvedDrainTime)
 	})
+}
+
+// Expected to fail: no commit may take over a second during the drain.
+func TestKnownIssueStarvedDrainDelaysCommits(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, newStormConfig(), 2, func(s *sim.Script) {
+		maxCommitTime := drainStarvedNode(t, s)
+		s.ExpectKnownIssue(maxCommitTime > time.Second, maxCommitTime)
+	})
+}
+
+// degradeStarvedNode returns an active storm in which node 1 counts as starved.
+func degradeStarvedNode(script *sim.Script) *storm {
+	s := startActiveStorm(script)
+	s.GetMachine(1).CompetitorCount = quarterCoreCompetitorCount
+	s.SleepFor(2 * time.Second)
+	requireDegradations(script, api.StarvedPrefix, "", "")
+	return s
 }
 
 func TestStarvedNodeShedsItsLeaders(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, newStormConfig(), 2, func(script *sim.Script) {
-		s := startActiveStorm(script)
-		s.GetMachine(1).CompetitorCount = quarterCoreCompetitorCount
-		s.SleepFor(2 * time.Second)
-		requireDegradations(script, api.StarvedPrefix, "", "")
+		s := degradeStarvedNode(script)
 		s.SleepFor(maxStarvedDrainTime)
 		requireNoLeaders(script, 1)
+		s.commitRemaining()
+	})
+}
+
+// Expected to fail: a starved node must shed its leaders within the time of a drain on a whole core.
+func TestKnownIssueStarvedNodeShedsItsLeadersLate(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, newStormConfig(), 1, func(script *sim.Script) {
+		s := degradeStarvedNode(script)
+		s.SleepFor(maxStormDrainTime)
+		leaderCount := s.GetMachine(1).Process.Node.GetLeaderCount()
+		t.Logf("node 1 leads %d partitions", leaderCount)
+		s.ExpectKnownIssue(leaderCount > 0, leaderCount)
 		s.commitRemaining()
 	})
 }
