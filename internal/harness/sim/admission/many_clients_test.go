@@ -32,32 +32,67 @@ func TestManyClientsLearnOfFailoverWithoutProbes(t *testing.T) {
 	})
 }
 
+// overloadAndRecover returns the goodput, as a fraction of the capacity, in the first and the second half of an
+// overload. recoveredTime is 1 s after its end.
+func (s *overloadScript) overloadAndRecover(t *testing.T, factor float64) (first, second float64, recoveredTime time.Duration) {
+	const window, recoveryTime = 2 * time.Second, time.Second
+	capacity := s.measureCapacity()
+	s.offerLoad(capacity, warmUpDuration, paymentTimeout)
+	startTime := s.Now
+	s.offerLoad(factor*capacity, 2*window, paymentTimeout)
+	s.offerLoad(capacity/2, 2*recoveryTime, paymentTimeout)
+	s.waitForPayments()
+	first, second = s.getGoodput(startTime, window)/capacity, s.getGoodput(startTime+window, window)/capacity
+	t.Logf("capacity %.0f/s, goodput ratios %.2f and %.2f", capacity, first, second)
+	return first, second, startTime + 2*window + recoveryTime
+}
+
 // A message costs these nodes about 100 times as much as a real one, so the clients stand for 3,000 and 10,000.
 // Each of them sends a request before it learns of the overload, which lowers the goodput of the first window.
 func TestManyClientsKeepGoodputInOverloadAndRecover(t *testing.T) {
 	t.Parallel()
-	const window, recoveryTime, recoveredLatency = 2 * time.Second, time.Second, 250 * time.Millisecond
+	const recoveredLatency = 250 * time.Millisecond
 	for _, kind := range []paymentKind{paymentKinds[0], paymentKinds[3]} {
 		for clientCount, minFirstRatio := range map[int]float64{30: 0.9, 100: 0.85} {
 			for _, factor := range []float64{2, 4, 10} {
 				t.Run(fmt.Sprintf("%s, %d clients, factor %g", kind.name, clientCount, factor), func(t *testing.T) {
 					t.Parallel()
 					runOverloadScript(t, kind, clientCount, func(s *overloadScript) {
-						capacity := s.measureCapacity()
-						s.offerLoad(capacity, warmUpDuration, paymentTimeout)
-						startTime := s.Now
-						s.offerLoad(factor*capacity, 2*window, paymentTimeout)
-						s.offerLoad(capacity/2, 2*recoveryTime, paymentTimeout)
-						s.waitForPayments()
-						first, second := s.getGoodput(startTime, window)/capacity, s.getGoodput(startTime+window, window)/capacity
-						t.Logf("capacity %.0f/s, goodput ratios %.2f and %.2f", capacity, first, second)
+						first, second, recoveredTime := s.overloadAndRecover(t, factor)
 						s.Require(first >= minFirstRatio && second >= 0.9, "goodput ratios are %.2f and %.2f, expected at least %v and 0.9", first, second, minFirstRatio)
-						s.requireCommits(startTime+2*window+recoveryTime, recoveredLatency)
+						s.requireCommits(recoveredTime, recoveredLatency)
 						s.requireOnlyRefusals()
 					})
 				})
 			}
 		}
+	}
+}
+
+// Expected to fail: the goodput must stay at 90% of the capacity in both windows, with any number of clients.
+func TestKnownIssueManyClientsLoseGoodputInOverload(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		kind        paymentKind
+		clientCount int
+	}{{paymentKinds[0], 100}, {paymentKinds[0], manyClientCount}, {paymentKinds[3], manyClientCount}} {
+		t.Run(fmt.Sprintf("%s, %d clients", testCase.kind.name, testCase.clientCount), func(t *testing.T) {
+			t.Parallel()
+			minRatio := 1.0
+			// With 100 clients, the ratio is close to its limit, and only some seeds miss it.
+			for seed := range uint64(sim.ScriptSeedCount) {
+				for _, factor := range []float64{10, 4, 2} {
+					runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), testCase.kind, testCase.clientCount, func(s *overloadScript) {
+						first, second, _ := s.overloadAndRecover(t, factor)
+						minRatio = min(minRatio, first, second)
+					})
+					if minRatio < 0.9 {
+						return
+					}
+				}
+			}
+			sim.ReportAbsentKnownIssue(t, minRatio)
+		})
 	}
 }
 
