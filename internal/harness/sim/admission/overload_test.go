@@ -231,6 +231,32 @@ func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
 	}
 }
 
+// Expected to fail: with the default write buffer too, each payment must commit within 250 ms from 1 s after an overload.
+func TestKnownIssueFlushDelaysPaymentsAfterOverload(t *testing.T) {
+	t.Parallel()
+	var maxLatency time.Duration
+	for seed := range uint64(sim.ScriptSeedCount) {
+		for _, factor := range []float64{2, 4} {
+			runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), paymentKind{isOneShot: true}, 10, func(s *overloadScript) {
+				capacity := s.measureCapacity()
+				s.offerLoad(factor*capacity, 3*time.Second, paymentTimeout)
+				recoveredTime := s.Now + time.Second
+				s.offerLoad(capacity/2, 2*time.Second, paymentTimeout)
+				s.waitForPayments()
+				for _, sample := range s.samples {
+					if sample.arrivalTime >= recoveredTime {
+						maxLatency = max(maxLatency, sample.endTime-sample.arrivalTime)
+					}
+				}
+			})
+			if t.Logf("the slowest payment so far took %v", maxLatency); maxLatency > 250*time.Millisecond {
+				return
+			}
+		}
+	}
+	sim.ReportAbsentKnownIssue(t, maxLatency)
+}
+
 func TestOverloadLeavesNoOutcomeUnknownAtShortDeadline(t *testing.T) {
 	t.Parallel()
 	runOverloadScript(t, paymentKind{isOneShot: true, isCrossPartition: true}, 1, func(s *overloadScript) {
