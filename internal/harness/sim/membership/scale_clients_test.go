@@ -46,8 +46,8 @@ func openSessions(r *sim.ScaleRun, count int) (commitAll func()) {
 }
 
 // measureClusterWithClients returns the cost of five replicas, a feed of all keys with a reader, and idle sessions.
-func measureClusterWithClients(t *testing.T, nodeCount int) (steady cost) {
-	outcome := sim.RunScenario(*sim.FirstSeed, nil, func(c *sim.Cluster) {
+func measureClusterWithClients(t *testing.T, seed uint64, nodeCount int) (steady cost) {
+	outcome := sim.RunScenario(seed, nil, func(c *sim.Cluster) {
 		c.MaxEventCount, c.Network.Latency = math.MaxUint64, 500*time.Microsecond
 		r := &sim.ScaleRun{
 			Cluster: c, T: t, PartitionCount: nodeCount * *sim.ScalePartitionsPerNode, Policy: &api.ClusterPolicy{Generation: 1, ReplicaCount: api.MaxVoterCount},
@@ -100,11 +100,32 @@ func measureClusterWithClients(t *testing.T, nodeCount int) (steady cost) {
 	return steady
 }
 
-func TestCostOfFeedAndSessionsIsFlat(t *testing.T) {
-	t.Parallel()
+// measureGrowthWithClients returns the costs of a small and a large cluster.
+func measureGrowthWithClients(t *testing.T, seed uint64) (small, large cost) {
 	// With five replicas, a node has twice the peers.
 	const baselineNodeCount = 2 * sim.BaselineNodeCount
+	return measureClusterWithClients(t, seed, baselineNodeCount), measureClusterWithClients(t, seed, max(*sim.ScaleNodeCount, 2*baselineNodeCount))
+}
+
+func TestCostOfFeedAndSessionsIsFlat(t *testing.T) {
+	t.Parallel()
 	// A leader whose tick always falls between a poll's append and its answers adds a heartbeat and an append to each.
 	const maxBusiestGrowth = 2
-	checkCostIsFlat(t, measureClusterWithClients(t, baselineNodeCount), measureClusterWithClients(t, max(*sim.ScaleNodeCount, 2*baselineNodeCount)), maxBusiestGrowth)
+	small, large := measureGrowthWithClients(t, *sim.FirstSeed)
+	checkCostIsFlat(t, small, large, maxBusiestGrowth)
+}
+
+// Expected to fail: maxGrowth must also bound the messages of the busiest node, with every seed.
+func TestKnownIssueFeedCostOfBusiestNodeGrows(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount = 30
+	var growths []float64
+	for seed := range uint64(maxSeedCount) {
+		small, large := measureGrowthWithClients(t, *sim.FirstSeed+seed)
+		if growths = append(growths, large.maxNodeMessages/small.maxNodeMessages); growths[seed] > maxGrowth {
+			t.Logf("the growths are %.2f", growths)
+			return
+		}
+	}
+	sim.ReportAbsentKnownIssue(t, growths)
 }
