@@ -101,6 +101,17 @@ func TestPlanKeepsBalanceAndCopysets(t *testing.T) {
 	}
 }
 
+// Expected to fail: the replacement of a node with 150 replicas must take at most 200 moves.
+func TestKnownIssueReplacementMovesReplicasTwice(t *testing.T) {
+	m := newModel(t, 60, 3, 3000)
+	m.killNode(7)
+	m.addNode(m.getNode(7).Zone)
+	m.runUntilStable()
+	if moveCount := m.actionCounts[ActionMoveReplica]; moveCount <= 200 {
+		t.Errorf("moveCount is %d, expected the known issue; once it is fixed, require the limit, and remove it from README.md", moveCount)
+	}
+}
+
 func TestPlanRestoresZonesAfterZoneReturns(t *testing.T) {
 	m := newModel(t, 12, 3, 100)
 	for id := uint64(1); id <= 12; id += 3 {
