@@ -74,3 +74,21 @@ func TestStatementAfterUnfencedReleaseLocksForOneLease(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	f.requireError(write, api.ErrorCode_ERROR_CODE_UNSPECIFIED)
 }
+
+// Expected to fail: also without a session, a first statement that arrives after the unfenced release of a refused
+// transaction must keep no lock.
+func TestKnownIssueStatementAfterUnfencedReleaseLocksUntilExpiry(t *testing.T) {
+	f := newFixture(t)
+	refused := f.begin()
+	refused.header.TimeoutMs, refused.header.ExpiresWhenIdle = api.ConvertToMilliseconds(time.Minute), true
+	refused.submitRelease(false)
+	f.advanceTime(time.Second)
+	refused.putRow("a", "1")
+	writer := f.begin()
+	writer.header.TimeoutMs = refused.header.TimeoutMs
+	write := writer.putRow("a", "2")
+	f.advanceTime(api.IdleTimeout - time.Second)
+	f.requireWaiting(write)
+	f.advanceTime(2 * time.Second)
+	f.requireError(write, api.ErrorCode_ERROR_CODE_UNSPECIFIED)
+}
