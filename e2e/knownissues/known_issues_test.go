@@ -3,15 +3,16 @@
 package knownissues
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,8 +21,10 @@ import (
 )
 
 const (
-	scriptTimeout = 10 * time.Minute
-	cpusPerScript = 4
+	scriptTimeout   = 10 * time.Minute
+	defaultCPUCount = 4
+	// skipExitStatus reports that the kernel lacks a feature that the script needs.
+	skipExitStatus = 77
 )
 
 var runsScripts = flag.Bool("known-issues", false, "run TestKnownIssues, which needs root and an idle machine")
@@ -31,6 +34,8 @@ type knownIssue struct {
 	name string
 	// reason matches the script's last line if the bug shows.
 	reason string
+	// cpuCount, if not 0, replaces defaultCPUCount.
+	cpuCount int
 	// isIntermittent lets the script pass.
 	isIntermittent bool
 	// isFixed requires the script to pass.
@@ -51,32 +56,34 @@ func TestKnownIssues(t *testing.T) {
 	if !*runsScripts {
 		t.Skip("needs -known-issues")
 	}
-	idleCPUs := divideCPUs(t)
+	idleCPUs := listAllowedCPUs(t)
+	var scripts sync.WaitGroup
 	for _, issue := range knownIssues {
-		t.Run(issue.name, func(t *testing.T) {
-			t.Parallel()
-			cpuList := <-idleCPUs
-			defer func() { idleCPUs <- cpuList }()
-			issue.expectFailure(t, cpuList)
+		cpus := make([]string, min(cmp.Or(issue.cpuCount, defaultCPUCount), cap(idleCPUs)))
+		for index := range cpus {
+			cpus[index] = <-idleCPUs
+		}
+		scripts.Go(func() {
+			t.Run(issue.name, func(t *testing.T) { issue.expectFailure(t, strings.Join(cpus, ",")) })
+			for _, cpu := range cpus {
+				idleCPUs <- cpu
+			}
 		})
 	}
+	scripts.Wait()
 }
 
-// divideCPUs returns disjoint lists for taskset.
-func divideCPUs(t *testing.T) chan string {
+// listAllowedCPUs returns a full channel with the CPU numbers of the process.
+func listAllowedCPUs(t *testing.T) chan string {
 	var allowed unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
-	var cpus []string
-	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+	cpus := make(chan string, allowed.Count())
+	for cpu := 0; len(cpus) < cap(cpus); cpu++ {
 		if allowed.IsSet(cpu) {
-			cpus = append(cpus, strconv.Itoa(cpu))
+			cpus <- strconv.Itoa(cpu)
 		}
 	}
-	lists := make(chan string, len(cpus))
-	for group := range slices.Chunk(cpus, cpusPerScript) {
-		lists <- strings.Join(group, ",")
-	}
-	return lists
+	return cpus
 }
 
 func (k knownIssue) getScriptPath() string { return filepath.Join("testdata", k.name, "run.sh") }
@@ -93,6 +100,8 @@ func (k knownIssue) expectFailure(t *testing.T, cpuList string) {
 	output, err := command.CombinedOutput()
 	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 	switch status, lastLine := command.ProcessState.ExitCode(), lines[len(lines)-1]; {
+	case status == skipExitStatus:
+		t.Skip(lastLine)
 	case k.isFixed:
 		require.NoError(t, err, "%s", output)
 	case status == 1 && regexp.MustCompile(k.reason).MatchString(lastLine):
@@ -100,7 +109,7 @@ func (k knownIssue) expectFailure(t *testing.T, cpuList string) {
 	case status == 0 && k.isIntermittent:
 		t.Logf("the intermittent bug did not show: %.300s", lastLine)
 	case status == 0:
-		t.Errorf("the script passed; if its bug is fixed, set isFixed, and update docs/known-issues.md:\n%s", output)
+		t.Errorf("the script passed; if its bug is fixed, set isFixed, and update the known issues of README.md:\n%s", output)
 	default:
 		t.Errorf("the script returned %v, expected exit status 1 and a last line that matches %q:\n%s", err, k.reason, output)
 	}
