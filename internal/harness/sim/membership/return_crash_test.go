@@ -38,6 +38,35 @@ func requireNoSnapshots(s *sim.Script) {
 	}
 }
 
+var absenceKeys = [][]byte{sim.FirstKey, sim.SplitKey, sim.SecondKey}
+
+func pauseMachine(m *sim.Machine) (resume func()) {
+	m.Process.IsPaused = true
+	return m.Process.ResumeExecution
+}
+
+func splitTwice(s *sim.Script) {
+	s.SplitPartition([]byte("c"))
+	s.SplitPartition(sim.SplitKey)
+}
+
+// endAbsenceWithBacklog returns promotionDuration after the end of node 3's absence, with the filter that slows its catch-up.
+func endAbsenceWithBacklog(s *sim.Script, startAbsence func(*sim.Machine) (endAbsence func()), runEvent func(*sim.Script)) *sim.Filter {
+	endAbsence := startAbsence(s.GetMachine(3))
+	s.WaitForVoterCount(1, 2)
+	s.RunCatchUpLoad(time.Second)
+	runEvent(s)
+	s.TransferLeader(1, 1)
+	for _, key := range absenceKeys {
+		s.PutValue(key, "during the absence")
+	}
+	s.SleepFor(s.DrawDuration(0, time.Second))
+	limit := s.LimitEntryRate(3, sim.CatchUpLogRate/2)
+	endAbsence()
+	s.SleepFor(promotionDuration)
+	return limit
+}
+
 // Node 3 returns with a backlog that takes seconds, and another node crashes at once.
 func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 	t.Parallel()
@@ -49,10 +78,7 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 			m.CrashProcess(sim.CrashKill)
 			return m.StartProcess
 		}},
-		{"pause", func(m *sim.Machine) func() {
-			m.Process.IsPaused = true
-			return m.Process.ResumeExecution
-		}},
+		{"pause", pauseMachine},
 	}
 	events := []struct {
 		name string
@@ -66,10 +92,7 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 				s.SleepFor(time.Second)
 			}
 		}},
-		{"two splits", func(s *sim.Script) {
-			s.SplitPartition([]byte("c"))
-			s.SplitPartition(sim.SplitKey)
-		}},
+		{"two splits", splitTwice},
 	}
 	var runCount, lateRunCount int
 	for _, absence := range absences {
@@ -77,24 +100,12 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 			for _, crashedID := range []uint64{1, 2} {
 				t.Run(fmt.Sprintf("%s with %s, then node %d crashes", absence.name, event.name, crashedID), func(t *testing.T) {
 					sim.RunScript(t, sim.NewCatchUpConfig(), func(s *sim.Script) {
-						endAbsence := absence.startAbsence(s.GetMachine(3))
-						s.WaitForVoterCount(1, 2)
-						s.RunCatchUpLoad(time.Second)
-						event.run(s)
-						s.TransferLeader(1, 1)
-						keys := [][]byte{sim.FirstKey, sim.SplitKey, sim.SecondKey}
-						for _, key := range keys {
-							s.PutValue(key, "during the absence")
-						}
-						s.SleepFor(s.DrawDuration(0, time.Second))
-						limit := s.LimitEntryRate(3, sim.CatchUpLogRate/2)
-						endAbsence()
-						s.SleepFor(promotionDuration)
+						limit := endAbsenceWithBacklog(s, absence.startAbsence, event.run)
 						if runCount++; waitForQueuedPromotions(s) {
 							lateRunCount++
 						}
 						s.GetMachine(crashedID).CrashProcess(sim.CrashKill)
-						for _, key := range keys {
+						for _, key := range absenceKeys {
 							s.RequireValue(s.Store, key, "during the absence")
 							s.PutValue(key, "after the crash")
 						}
@@ -109,6 +120,28 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 	if maxLateRunCount := 1 + runCount/10; lateRunCount > maxLateRunCount {
 		t.Errorf("the promotions took over %v in %d of %d runs, expected at most %d", promotionDuration, lateRunCount, runCount, maxLateRunCount)
 	}
+}
+
+// Expected to fail: a returning replica must be a voter after promotionDuration with every seed. About 2% of them miss that.
+func TestKnownIssuePromotionQueuesBehindBacklog(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount = 1000
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+maxSeedCount; seed++ {
+		hasWaited := false
+		actual := sim.RunScriptSeed(seed, nil, sim.NewCatchUpConfig(), func(s *sim.Script) {
+			limit := endAbsenceWithBacklog(s, pauseMachine, splitTwice)
+			hasWaited = waitForQueuedPromotions(s)
+			s.Network.RemoveFilter(limit)
+		})
+		if actual.Failure != nil {
+			t.Fatalf("seed %d failed %v", seed, actual.Failure)
+		}
+		if hasWaited {
+			t.Logf("the promotion is late with seed %d", seed)
+			return
+		}
+	}
+	sim.ReportAbsentKnownIssue(t, "no late promotion")
 }
 
 func TestVoterBehindBlockedParentGivesReasonAndAllowsNoDrain(t *testing.T) {
