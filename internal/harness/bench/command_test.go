@@ -239,7 +239,7 @@ func TestFeedShardsRebuildTheirRanges(t *testing.T) {
 	outputs := make([][]byte, 2)
 	for index := range outputs {
 		readers.Go(func() (err error) {
-			outputs[index], err = runCommand(t, fmt.Sprintf("bench feed --feed all --duration 3s --series-interval 1m --shard-count 2 --shard-index %d%s", index, target))
+			outputs[index], err = runCommand(t, fmt.Sprintf("bench feed --feed all --duration 6s --series-interval 3s --shard-count 2 --shard-index %d%s", index, target))
 			return err
 		})
 	}
@@ -252,8 +252,8 @@ func TestFeedShardsRebuildTheirRanges(t *testing.T) {
 		if err := json.Unmarshal(output, &report); err != nil {
 			t.Fatal(err)
 		}
-		if !report.Verified || report.FeedLag.Count == 0 || len(report.Series) != 1 {
-			t.Errorf("report of shard %d is %s, expected it verified, with commits and one interval", index, output)
+		if !report.Verified || report.FeedLag.Count == 0 || len(report.Series) != 2 {
+			t.Errorf("report of shard %d is %s, expected it verified, with commits and 2 intervals", index, output)
 		}
 	}
 }
