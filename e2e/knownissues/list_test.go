@@ -22,12 +22,10 @@ var knownIssues = []knownIssue{
 	{name: "concurrent-large-commits-delay-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 	{name: "wide-snapshot-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 
-	{name: "slow-clock-stalls-archive", reason: archiveLagReason, cpuCount: 2},
 	{name: "authority-replacement-stalls-archive", reason: archiveLagReason, cpuCount: 2},
 	{name: "blocked-mount-stalls-archive", reason: archiveLagReason, cpuCount: 2},
 	{name: "cut-link-stalls-archive", reason: archiveLagReason, cpuCount: 2},
 	{name: "s3-base-copy-uses-reserve", reason: `BUG: a write failed during the base copy: .*disk is full`, cpuCount: 2},
 	{name: "damage-error-lacks-restorable-timestamp", reason: `BUG: the error names no restorable timestamp`, cpuCount: 2},
-	{name: "dated-file-makes-archive-count-as-damaged", reason: `BUG: an intact archive is refused: .*generation is missing`, cpuCount: 2},
 	{name: "archive-fails-on-object-lock-bucket", reason: `BUG: the archive has not started: .*Object Lock`, cpuCount: 2},
 }
