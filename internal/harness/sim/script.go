@@ -20,10 +20,31 @@ func (s *Script) ExpectKnownIssue(isShown bool, actual any) {
 	s.Require(isShown, absentKnownIssueFormat, actual)
 }
 
-// ReportAbsentKnownIssue fails a test that has searched several runs for a failure that README.md lists.
-func ReportAbsentKnownIssue(t *testing.T, actual any) {
+// SearchSeedsForKnownIssue is SearchKnownIssue for a test that sets up its own runs. An unrelated change of the
+// nodes changes every run, so a failure that only some seeds show must not depend on a fixed one.
+func SearchSeedsForKnownIssue(t *testing.T, maxSeedCount uint64, measure func(seed uint64) (isShown bool, actual any)) {
 	t.Helper()
-	t.Errorf(absentKnownIssueFormat, actual)
+	var results []any
+	for seed := *FirstSeed; seed < *FirstSeed+maxSeedCount; seed++ {
+		isShown, actual := measure(seed)
+		if isShown {
+			t.Logf("seed %d shows the known issue: %v", seed, actual)
+			return
+		}
+		results = append(results, actual)
+	}
+	t.Errorf(absentKnownIssueFormat, results)
+}
+
+// SearchKnownIssue runs measure with up to maxSeedCount seeds, and requires that one shows a failure that README.md lists.
+func SearchKnownIssue(t *testing.T, maxSeedCount uint64, config ClusterConfig, measure func(s *Script) (isShown bool, actual any)) {
+	t.Helper()
+	SearchSeedsForKnownIssue(t, maxSeedCount, func(seed uint64) (isShown bool, actual any) {
+		if result := RunScriptSeed(seed, GetTraceWriter(), config, func(s *Script) { isShown, actual = measure(s) }); result.Failure != nil {
+			t.Fatalf("seed %d failed %v", seed, result.Failure)
+		}
+		return isShown, actual
+	})
 }
 
 // ScriptSeedCount is how often a script runs, each time with other latencies.

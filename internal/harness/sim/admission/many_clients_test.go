@@ -78,20 +78,14 @@ func TestKnownIssueManyClientsLoseGoodputInOverload(t *testing.T) {
 	}{{paymentKinds[0], 100}, {paymentKinds[0], manyClientCount}, {paymentKinds[3], manyClientCount}} {
 		t.Run(fmt.Sprintf("%s, %d clients", testCase.kind.name, testCase.clientCount), func(t *testing.T) {
 			t.Parallel()
-			minRatio := 1.0
 			// With 100 clients, the ratio is close to its limit, and only some seeds miss it.
-			for seed := range uint64(sim.ScriptSeedCount) {
-				for _, factor := range []float64{10, 4, 2} {
-					runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), testCase.kind, testCase.clientCount, func(s *overloadScript) {
-						first, second, _ := s.overloadAndRecover(t, factor)
-						minRatio = min(minRatio, first, second)
-					})
-					if minRatio < 0.9 {
-						return
-					}
-				}
-			}
-			sim.ReportAbsentKnownIssue(t, minRatio)
+			sim.SearchSeedsForKnownIssue(t, 30, func(seed uint64) (isShown bool, actual any) {
+				runOverloadSeed(t, seed, sim.NewScriptConfig(), testCase.kind, testCase.clientCount, func(s *overloadScript) {
+					first, second, _ := s.overloadAndRecover(t, 10)
+					isShown, actual = min(first, second) < 0.9, min(first, second)
+				})
+				return isShown, actual
+			})
 		})
 	}
 }

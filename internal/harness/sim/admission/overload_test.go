@@ -178,6 +178,17 @@ func (s *overloadScript) getGoodput(startTime, duration time.Duration) float64 {
 	return float64(count) / duration.Seconds()
 }
 
+// measureMaxLatency waits for all payments, and covers those that arrived since startTime.
+func (s *overloadScript) measureMaxLatency(startTime time.Duration) (maxLatency time.Duration) {
+	s.waitForPayments()
+	for _, sample := range s.samples {
+		if sample.arrivalTime >= startTime {
+			maxLatency = max(maxLatency, sample.endTime-sample.arrivalTime)
+		}
+	}
+	return maxLatency
+}
+
 // requireCommits checks the payments that arrived since StartTime.
 func (s *overloadScript) requireCommits(startTime, maxLatency time.Duration) {
 	for _, sample := range s.samples {
@@ -234,27 +245,17 @@ func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
 // Expected to fail: with the default write buffer too, each payment must commit within 250 ms from 1 s after an overload.
 func TestKnownIssueFlushDelaysPaymentsAfterOverload(t *testing.T) {
 	t.Parallel()
-	var maxLatency time.Duration
-	for seed := range uint64(sim.ScriptSeedCount) {
-		for _, factor := range []float64{2, 4} {
-			runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), paymentKind{isOneShot: true}, 10, func(s *overloadScript) {
-				capacity := s.measureCapacity()
-				s.offerLoad(factor*capacity, 3*time.Second, paymentTimeout)
-				recoveredTime := s.Now + time.Second
-				s.offerLoad(capacity/2, 2*time.Second, paymentTimeout)
-				s.waitForPayments()
-				for _, sample := range s.samples {
-					if sample.arrivalTime >= recoveredTime {
-						maxLatency = max(maxLatency, sample.endTime-sample.arrivalTime)
-					}
-				}
-			})
-			if t.Logf("the slowest payment so far took %v", maxLatency); maxLatency > 250*time.Millisecond {
-				return
-			}
-		}
-	}
-	sim.ReportAbsentKnownIssue(t, maxLatency)
+	sim.SearchSeedsForKnownIssue(t, 30, func(seed uint64) (isShown bool, actual any) {
+		var maxLatency time.Duration
+		runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKind{isOneShot: true}, 10, func(s *overloadScript) {
+			capacity := s.measureCapacity()
+			s.offerLoad(2*capacity, 3*time.Second, paymentTimeout)
+			recoveredTime := s.Now + time.Second
+			s.offerLoad(capacity/2, 2*time.Second, paymentTimeout)
+			maxLatency = s.measureMaxLatency(recoveredTime)
+		})
+		return maxLatency > 250*time.Millisecond, maxLatency
+	})
 }
 
 func TestOverloadLeavesNoOutcomeUnknownAtShortDeadline(t *testing.T) {

@@ -125,23 +125,12 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 // Expected to fail: a returning replica must be a voter after promotionDuration with every seed. About 2% of them miss that.
 func TestKnownIssuePromotionQueuesBehindBacklog(t *testing.T) {
 	t.Parallel()
-	const maxSeedCount = 1000
-	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+maxSeedCount; seed++ {
-		hasWaited := false
-		actual := sim.RunScriptSeed(seed, nil, sim.NewCatchUpConfig(), func(s *sim.Script) {
-			limit := endAbsenceWithBacklog(s, pauseMachine, splitTwice)
-			hasWaited = waitForQueuedPromotions(s)
-			s.Network.RemoveFilter(limit)
-		})
-		if actual.Failure != nil {
-			t.Fatalf("seed %d failed %v", seed, actual.Failure)
-		}
-		if hasWaited {
-			t.Logf("the promotion is late with seed %d", seed)
-			return
-		}
-	}
-	sim.ReportAbsentKnownIssue(t, "no late promotion")
+	sim.SearchKnownIssue(t, 2000, sim.NewCatchUpConfig(), func(s *sim.Script) (isShown bool, actual any) {
+		defer s.Network.RemoveFilter(endAbsenceWithBacklog(s, pauseMachine, splitTwice))
+		startTime := s.Now
+		isShown = waitForQueuedPromotions(s)
+		return isShown, promotionDuration + s.Now - startTime
+	})
 }
 
 func TestVoterBehindBlockedParentGivesReasonAndAllowsNoDrain(t *testing.T) {

@@ -118,14 +118,9 @@ func TestCostOfFeedAndSessionsIsFlat(t *testing.T) {
 // Expected to fail: maxGrowth must also bound the messages of the busiest node, with every seed.
 func TestKnownIssueFeedCostOfBusiestNodeGrows(t *testing.T) {
 	t.Parallel()
-	const maxSeedCount = 30
-	var growths []float64
-	for seed := range uint64(maxSeedCount) {
-		small, large := measureGrowthWithClients(t, *sim.FirstSeed+seed)
-		if growths = append(growths, large.maxNodeMessages/small.maxNodeMessages); growths[seed] > maxGrowth {
-			t.Logf("the growths are %.2f", growths)
-			return
-		}
-	}
-	sim.ReportAbsentKnownIssue(t, growths)
+	sim.SearchSeedsForKnownIssue(t, 30, func(seed uint64) (isShown bool, actual any) {
+		small, large := measureGrowthWithClients(t, seed)
+		growth := large.maxNodeMessages / small.maxNodeMessages
+		return growth > maxGrowth, growth
+	})
 }
