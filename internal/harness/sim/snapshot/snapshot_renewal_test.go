@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -25,6 +26,26 @@ func TestRenewedSnapshotOutlastsOutageOfOnePartition(t *testing.T) {
 		s.RequireValue(snapshot, sim.FirstKey, "old")
 		s.RequireValue(snapshot, sim.SecondKey, "")
 		snapshot.Close()
+	})
+}
+
+// Expected to fail: a renewed snapshot, as of an export or a backup, must outlast an outage of its own partitions.
+func TestKnownIssueLongOutageExpiresRenewedSnapshot(t *testing.T) {
+	t.Parallel()
+	const timeout, outageDuration = 5 * time.Minute, 320 * time.Second
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
+		s.PutValue(sim.FirstKey, "old")
+		snapshot, err := s.Store.OpenSnapshot(s.NewContext(), nil, nil, client.WithTimeout(timeout), client.WithRenewal())
+		s.RequireSuccess("open a snapshot", err)
+		defer snapshot.Close()
+		s.PutValue(sim.FirstKey, "new")
+		for _, m := range s.Machines[1:] {
+			m.Process.IsPaused = true
+			s.Schedule(outageDuration, m.Process.ResumeExecution)
+		}
+		s.SleepFor(outageDuration + 10*time.Second)
+		_, _, err = snapshot.Get(s.NewContext(), sim.FirstKey)
+		s.ExpectKnownIssue(errors.Is(err, client.ErrSnapshotExpired), err)
 	})
 }
 

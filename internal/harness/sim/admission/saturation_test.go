@@ -1,0 +1,130 @@
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+)
+
+// selectSharedPayees returns payments from unique payers to one of payeeCount keys of the other partition.
+func selectSharedPayees(payeeCount int) keyPattern {
+	return func(random *rand.Rand, number int) (payer, payee []byte) {
+		return fmt.Appendf(nil, "%c%d-payer", "ax"[number%2], number), fmt.Appendf(nil, "%c%d-payee", "xa"[number%2], random.IntN(payeeCount))
+	}
+}
+
+// measureLatencyAfterPause returns the longest latency from 4 s after a node's pause, at 80% of the capacity.
+func measureLatencyAfterPause(t *testing.T, seed uint64, clientCount int) (maxLatency time.Duration) {
+	const pauseDuration, recoveryDuration = 2 * time.Second, 4 * time.Second
+	runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKind{isCrossPartition: true}, clientCount, func(s *overloadScript) {
+		s.drawKeys = selectSharedPayees(25)
+		rate := 0.8 * s.measureCapacity()
+		s.offerLoad(rate, 2*time.Second, paymentTimeout)
+		s.GetMachine(1).Process.IsPaused = true
+		s.Schedule(pauseDuration, s.GetMachine(1).Process.ResumeExecution)
+		s.offerLoad(rate, pauseDuration+recoveryDuration, paymentTimeout)
+		startTime := s.Now
+		s.offerLoad(rate, 6*time.Second, paymentTimeout)
+		maxLatency = s.measureMaxLatency(startTime)
+	})
+	return maxLatency
+}
+
+// Expected to fail: many clients must recover from a node's pause as one client does.
+func TestKnownIssueManyClientsStayCongestedAfterPause(t *testing.T) {
+	t.Parallel()
+	sim.SearchSeedsForKnownIssue(t, 20, func(seed uint64) (isShown bool, actual any) {
+		control, latency := measureLatencyAfterPause(t, seed, 1), measureLatencyAfterPause(t, seed, manyClientCount)
+		return control <= goodputLatency && latency > goodputLatency, fmt.Sprintf("%v, and %v with one client", latency, control)
+	})
+}
+
+// measureLatencyAfterCrash returns the longest latency after a leader's crash, at 60% of the capacity. Another node
+// returns a second before it, unless absence is 0.
+func measureLatencyAfterCrash(t *testing.T, seed uint64, absence time.Duration) (maxLatency time.Duration) {
+	runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKind{isOneShot: true, isCrossPartition: true}, 1, func(s *overloadScript) {
+		rate := 0.6 * s.measureCapacity()
+		if absence > 0 {
+			s.GetMachine(3).CrashProcess(sim.CrashKill)
+			s.offerLoad(rate, absence, paymentTimeout)
+			s.GetMachine(3).StartProcess()
+		}
+		s.offerLoad(rate, time.Second, paymentTimeout)
+		startTime := s.Now
+		s.GetMachine(2).CrashProcess(sim.CrashKill)
+		s.offerLoad(rate, 10*time.Second, paymentTimeout)
+		maxLatency = s.measureMaxLatency(startTime)
+	})
+	return maxLatency
+}
+
+// Expected to fail: a crash during another node's catch-up must not delay payments by many seconds.
+func TestKnownIssueCrashDuringCatchUpDelaysPayments(t *testing.T) {
+	t.Parallel()
+	const maxLatency = 5 * time.Second
+	sim.SearchSeedsForKnownIssue(t, 20, func(seed uint64) (isShown bool, actual any) {
+		control, latency := measureLatencyAfterCrash(t, seed, 0), measureLatencyAfterCrash(t, seed, 10*time.Second)
+		return latency > max(maxLatency, 2*control), fmt.Sprintf("%v, and %v without a catch-up", latency, control)
+	})
+}
+
+// Expected to fail: a client whose own link is saturated must refuse transactions instead of leaving their outcomes unknown.
+func TestKnownIssueSaturatedClientLinkLeavesOutcomesUnknown(t *testing.T) {
+	t.Parallel()
+	runOverloadScript(t, paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
+		// The link carries about 100 payments per second.
+		const bytesPerSecond, rate, timeout = 50_000, 400, 5 * time.Second
+		s.setSlowdown(1)
+		var queueEndTime time.Duration
+		s.Network.AddFilter(false, func(p *sim.Packet) bool {
+			if p.From != s.clientHosts[0].ID {
+				return false
+			}
+			queueEndTime = max(queueEndTime, s.Now) + time.Duration(proto.Size(p.Message))*time.Second/bytesPerSecond
+			s.Schedule(queueEndTime+s.Network.Latency-s.Now, p.Deliver)
+			return true
+		})
+		s.offerLoad(rate, 2*timeout, timeout)
+		s.waitForPayments()
+		unknownCount := 0
+		for _, sample := range s.samples {
+			if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](sample.err); isUnknown {
+				unknownCount++
+			}
+		}
+		t.Logf("%d of %d outcomes are unknown", unknownCount, len(s.samples))
+		s.ExpectKnownIssue(unknownCount > 0, unknownCount)
+	})
+}
+
+// Expected to fail: the locks of a client that is cut off must block others for at most 2 s, also on an overloaded node.
+func TestKnownIssueOverloadedNodeKeepsLocksOfSilentClient(t *testing.T) {
+	t.Parallel()
+	sim.SearchSeedsForKnownIssue(t, 20, func(seed uint64) (isShown bool, actual any) {
+		var duration time.Duration
+		runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKinds[3], manyClientCount, func(s *overloadScript) {
+			rate := 10 * s.measureCapacity()
+			holderHost := s.AddHost()
+			s.RequireSuccess("lock a key", s.WaitForTask("the lock", holderHost.StartTask(func() error {
+				_, _, err := holderHost.ConnectClient(s.GetClientConfig()).Begin().GetForUpdate(holderHost.Ctx, sim.FirstKey)
+				return err
+			})))
+			waiter := s.LockKeys([]byte("b"))
+			s.Control.Go(func() { s.offerLoad(rate, 8*time.Second, paymentTimeout) })
+			s.SleepFor(time.Second)
+			s.Network.AddFilter(false, func(p *sim.Packet) bool { return p.InvolvesEndpoint(holderHost.ID) })
+			startTime := s.Now
+			_, _, err := waiter.GetForUpdate(s.NewContext(), sim.FirstKey)
+			s.RequireSuccess("lock the key of the silent client", err)
+			duration = s.Now - startTime
+		})
+		return duration > 3*time.Second, duration
+	})
+}
