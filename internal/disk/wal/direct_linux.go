@@ -5,12 +5,16 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/handoffdb/handoffdb/internal/base/poller"
 )
+
+// submitRetryDelay follows an io_submit for which the kernel lacked memory.
+const submitRetryDelay = time.Millisecond
 
 // controlBlock and completionEvent are struct iocb and struct io_event of linux/aio_abi.h.
 type controlBlock struct {
@@ -73,12 +77,28 @@ func (w *directWriter) writeDurably(file *os.File, group []byte, offset int) err
 		if byteCount -= byteCount % blockBytes; byteCount == 0 && err == nil {
 			err = io.ErrShortWrite
 		}
-		if err != nil && !errors.Is(err, unix.EINTR) {
+		switch {
+		case err == nil, errors.Is(err, unix.EINTR):
+		case errors.Is(err, unix.EAGAIN):
+			time.Sleep(submitRetryDelay)
+		case errors.Is(err, unix.EINVAL) && disableDirectIO(file):
+			// The device's sectors exceed blockBytes, so only the page cache can write a group.
+		default:
 			return &fs.PathError{Op: "write", Path: file.Name(), Err: err}
 		}
 		data, offset = data[byteCount:], offset+byteCount
 	}
 	return nil
+}
+
+// disableDirectIO reports whether it has removed O_DIRECT from file.
+func disableDirectIO(file *os.File) bool {
+	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+	if err != nil || flags&unix.O_DIRECT == 0 {
+		return false
+	}
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags&^unix.O_DIRECT)
+	return err == nil
 }
 
 func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }

@@ -26,6 +26,9 @@
 // Only the last write is thus in doubt. Open reports it to Options.HandleTail, and then drops it. It
 // writes the last valid group again, since a failed sync leaves that only in the page cache.
 //
+// On a device whose sectors exceed 4 KiB, a group shares its sector with earlier ones. A torn sector
+// then reads as corruption.
+//
 // Invariant: Open changes no segment before it has checked the whole log and reported its tail.
 //
 // # Concurrency

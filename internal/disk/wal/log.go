@@ -22,14 +22,17 @@ import (
 // burst does not pin its memory.
 const maxRetainedBufferBytes = 8 << 20
 
+// A write without space is repeated for about 2 s, in which the file system frees the deleted reserve.
+const noSpaceRetryCount, noSpaceRetryDelay = 20, 100 * time.Millisecond
+
 // Options configures Open. The zero value is valid.
 type Options struct {
 	// Fatal receives a failed write or sync, on any goroutine, and should end
 	// the process. If it returns after a group has failed, no later record is
 	// acknowledged. The default panics.
 	Fatal func(error)
-	// HandleNoSpace, if set, is told when a new segment does not fit on the disk.
-	// The log then extends the current one, and tries again.
+	// HandleNoSpace, if set, is told when a write or a new segment does not fit on the disk.
+	// The log tries again, and extends the current segment while it lacks the next.
 	HandleNoSpace func(error)
 	// HandleTail, if set, is told how the log ends, after all checks and before Open changes a file.
 	// It must save what has to outlast a crash, since Open then overwrites the tail. Its error fails Open.
@@ -314,7 +317,7 @@ func (l *Log) writeGroup(group []byte) ([]byte, error) {
 			// The trailer may have reached the disk, so the next segment cannot reuse its position.
 			if l.hasTrailer {
 				l.trailer[groupHeaderBytes] = continuationFlag
-				if err := previous.appendGroup(l.trailer); err != nil {
+				if err := l.writeWithReserve(previous.appendGroup, l.trailer); err != nil {
 					return nil, errors.Join(err, next.close())
 				}
 			}
@@ -325,7 +328,7 @@ func (l *Log) writeGroup(group []byte) ([]byte, error) {
 	}
 	active := l.active
 	group, l.hasTrailer = finishGroup(group, active.salt, active.endPosition), false
-	if err := active.appendGroup(group); err != nil {
+	if err := l.writeWithReserve(active.appendGroup, group); err != nil {
 		return nil, err
 	}
 	l.position.Store(active.endPosition)
@@ -336,4 +339,16 @@ func (l *Log) writeGroup(group []byte) ([]byte, error) {
 	l.fullSegments, l.syncedSequence = append(l.fullSegments, previous.segment), active.sequence
 	l.mutex.Unlock()
 	return group, previous.close()
+}
+
+// writeWithReserve calls write, which must write and sync all of group each time. Even an
+// overwrite needs space on a file system with copy-on-write.
+func (l *Log) writeWithReserve(write func([]byte) error, group []byte) error {
+	err := write(group)
+	for retryCount := 0; err != nil && retryCount < noSpaceRetryCount && volume.IsOutOfSpace(err); retryCount++ {
+		l.options.HandleNoSpace(wrapError("append", err))
+		time.Sleep(noSpaceRetryDelay)
+		err = write(group)
+	}
+	return err
 }

@@ -44,5 +44,5 @@ func (l *Log) writeTrailerFile() error {
 
 // syncTrailer makes the trailer durable in the segment, where the next group overwrites it.
 func (l *Log) syncTrailer() error {
-	return l.active.writeAtEnd(l.trailer)
+	return l.writeWithReserve(l.active.writeAtEnd, l.trailer)
 }
