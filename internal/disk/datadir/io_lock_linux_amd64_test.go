@@ -22,7 +22,8 @@ func runOwner(t *testing.T, path string) {
 	directory, err := Open(path, "wallet", 2)
 	require.NoError(t, err)
 	defer directory.Close()
-	require.NoError(t, memoryholder.Start(directory.GetLockFile()))
+	_, err = memoryholder.Start(directory.GetLockFile())
+	require.NoError(t, err)
 	childLists, err := filepath.Glob("/proc/self/task/*/children")
 	require.NoError(t, err)
 	for _, childList := range childLists {
