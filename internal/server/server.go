@@ -69,6 +69,8 @@ type Config struct {
 
 // Server is a running node. Its methods are safe for concurrent use.
 type Server struct {
+	stopMemoryHolder func()
+
 	config Config
 	logger *slog.Logger
 	// directory must stay reachable, or the collector would release its lock.
@@ -154,7 +156,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	if s.directory, err = datadir.Open(config.DataDirectory, config.ClusterID, config.Node.Node.Id); err != nil {
 		return nil, err
 	}
-	if err := memoryholder.Start(s.directory.GetLockFile()); err != nil {
+	if s.stopMemoryHolder, err = memoryholder.Start(s.directory.GetLockFile()); err != nil {
 		s.logger.Warn("peers will notice a crash of this process later", "error", err)
 	}
 	s.startAuditLog()
@@ -266,6 +268,7 @@ func (s *Server) startNetwork(table *processepoch.Table) error {
 // Close ends the log cleanly, so that the next start can tell damage in its last
 // records from a torn write. The node acknowledges no write afterwards.
 func (s *Server) Close() error {
+	defer s.stopMemoryHolder()
 	defer s.audit.Flush()
 	return s.log.Close()
 }

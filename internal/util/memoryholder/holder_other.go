@@ -5,4 +5,4 @@ package memoryholder
 import "os"
 
 // Start does nothing on this platform.
-func Start(*os.File) error { return nil }
+func Start(*os.File) (stop func(), err error) { return func() {}, nil }
