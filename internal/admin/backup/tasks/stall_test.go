@@ -28,3 +28,18 @@ func TestStallTimeoutDoublesUntilTaskCompletesObject(t *testing.T) {
 	require.Equal(t, 2*time.Second, measureTimeout(&api.BackupTaskState{StepCount: 1, Log: &api.ShardProgress{Timestamp: 1}}))
 	require.Zero(t, measureTimeout(&api.BackupTaskState{}), "a node of format version 4 counts no steps")
 }
+
+func TestSlowDestinationStallsTaskOnlyOnce(t *testing.T) {
+	var detector stallDetector
+	state, stallCount := &api.BackupTaskState{StepCount: 1}, 0
+	for now, uploadTime := time.Duration(0), time.Duration(0); now < time.Minute; now += time.Second {
+		if now-uploadTime == 3*time.Second {
+			state, uploadTime = &api.BackupTaskState{StepCount: state.StepCount + 1, Log: &api.ShardProgress{Timestamp: int64(now)}}, now
+		}
+		if _, isStalled := detector.observeState(state, 2*time.Second, now); isStalled {
+			stallCount, uploadTime = stallCount+1, now
+			detector.startAttempt(now)
+		}
+	}
+	require.Equal(t, 1, stallCount)
+}
