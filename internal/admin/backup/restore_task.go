@@ -17,6 +17,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/replay"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/admin/bulk"
+	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/disk/volume"
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
@@ -38,7 +40,8 @@ type shardRestore struct {
 	processedBytes, startTimeBound atomic.Int64
 }
 
-// ExecuteRestoreTask reports its totals periodically, and finally before it returns.
+// ExecuteRestoreTask reports its totals periodically, and finally before it returns. scratchDirectory is on a node's
+// disk, whose reserve it keeps free, or "" for the temporary directory.
 func ExecuteRestoreTask(ctx context.Context, connections Connections, source *archive.Archive, scratchDirectory string, task *api.ArchiveRestoreTask, report func(*api.RestoreTotals)) error {
 	if task.Step.GetParallelism() == 0 {
 		return tasks.NewRefusal(errors.New("task has a parallelism of 0"))
@@ -80,6 +83,12 @@ func (r *shardRestore) restoreShard(ctx context.Context, scratchDirectory string
 		return err
 	}
 	defer func() { err = errors.Join(err, r.table.Close()) }()
+	if scratchDirectory != "" {
+		r.table.GetSpareBytes = func() (int64, error) {
+			usage, err := volume.FileSystem.GetDiskUsage(scratchDirectory)
+			return int64(usage.AvailBytes) - int64(engine.GetReserveBytes(usage.TotalBytes)), err
+		}
+	}
 	for _, span := range r.task.Spans {
 		if err := r.archive.ReadLog(ctx, span, r.addRecord); err != nil {
 			return err
@@ -103,9 +112,10 @@ func (r *shardRestore) addRecord(record *changes.Record) error {
 	if r.task.Step.Action == api.RestoreAction_RESTORE_ACTION_READ_OBJECTS {
 		return nil
 	}
+	selection := &api.Descriptor{Start: r.task.Step.RangeCopy.GetStart(), End: r.task.Step.RangeCopy.GetEnd()}
 	return archive.VisitChanges(record.Body, func(change *changes.Change) error {
 		index := sort.Search(len(r.pieces), func(index int) bool { return bytes.Compare(r.pieces[index].Start, change.Key) > 0 }) - 1
-		if index < 0 || record.Timestamp <= r.pieces[index].Timestamp || !api.IsBeforeEnd(change.Key, r.task.End) {
+		if index < 0 || record.Timestamp <= r.pieces[index].Timestamp || !api.IsBeforeEnd(change.Key, r.task.End) || !selection.ContainsKey(change.Key) {
 			return nil
 		}
 		return r.table.AddChange(change)

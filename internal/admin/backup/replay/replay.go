@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,6 +30,9 @@ var endOfKeys = bytes.Repeat([]byte{0xff}, api.MaxKeyBytes+2)
 
 // Table holds folded changes. Once Flush has returned, MergeRows may be called concurrently.
 type Table struct {
+	// GetSpareBytes, if not nil, returns how much more of the disk the Table may use.
+	GetSpareBytes func() (int64, error)
+
 	directory string
 	store     *pebble.DB
 	batch     *pebble.Batch
@@ -75,7 +79,22 @@ func (t *Table) AddChange(change *changes.Change) (err error) {
 		err = t.batch.Set(change.Key, t.state, nil)
 	}
 	if err == nil && t.batch.Len() >= batchBytes {
-		return t.Flush()
+		if err = t.checkSpace(); err == nil {
+			err = t.Flush()
+		}
+	}
+	return err
+}
+
+// checkSpace requires room for the flushes and the compaction that can follow, since Pebble repeats those for ever
+// on a full disk.
+func (t *Table) checkSpace() error {
+	if t.GetSpareBytes == nil {
+		return nil
+	}
+	spareBytes, err := t.GetSpareBytes()
+	if neededBytes := 2*memtableBytes + int64(t.store.Metrics().DiskSpaceUsage()); err == nil && spareBytes < neededBytes {
+		return fmt.Errorf("%s has %d MiB above the disk's reserve, expected at least %d MiB to sort the changes", t.directory, max(spareBytes, 0)>>20, neededBytes>>20)
 	}
 	return err
 }
