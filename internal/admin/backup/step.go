@@ -79,7 +79,7 @@ func (e *stepExecutor) executeRange(ctx context.Context, rows rowRange) error {
 	case e.step.Action == api.RestoreAction_RESTORE_ACTION_VERIFY, e.step.Action == api.RestoreAction_RESTORE_ACTION_READ_OBJECTS:
 		return rows.readRows(ctx, e.countRow)
 	case e.step.Action == api.RestoreAction_RESTORE_ACTION_CHECK && e.step.RangeCopy != nil:
-		return checkSubset(ctx, e.Database.Scan(ctx, rows.start, rows.end), rows)
+		return e.checkLiveRange(ctx, rows)
 	case e.step.Action == api.RestoreAction_RESTORE_ACTION_CHECK:
 		return checkSubset(ctx, e.Cluster.ScanUnderFence(ctx, e.step.Generation, rows.start, rows.end), rows)
 	case e.step.RangeCopy != nil:
@@ -124,6 +124,16 @@ func getPrefixEnd(prefix []byte) []byte {
 		}
 	}
 	return nil
+}
+
+// checkLiveRange renews its snapshot, since a large range takes longer than any timeout at batch priority.
+func (e *stepExecutor) checkLiveRange(ctx context.Context, rows rowRange) error {
+	snapshot, err := e.Database.OpenSnapshot(ctx, rows.start, rows.end, client.WithRenewal())
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return checkSubset(ctx, snapshot.Scan(ctx, rows.start, rows.end), rows)
 }
 
 // checkSubset returns a *foreignRowError if existing has a row that the backup lacks.
