@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -62,7 +63,15 @@ func openArchiveSource(ctx context.Context, connections Connections, options Opt
 		Checksum: s.computeChecksum(s.plan.Timestamp), CreationTime: time.Unix(0, s.plan.Timestamp).UTC(),
 		ClusterIdentity: s.archive.ClusterIdentity, StartTimeBound: generation.StartTimeBound, SourceTags: generation.SourceTags,
 	}
-	return s, s.listPieces(ctx)
+	return s, s.explainFailure(ctx, s.listPieces(ctx))
+}
+
+// explainFailure compares the text, which is all that a node reports of its task's error.
+func (s *archiveSource) explainFailure(ctx context.Context, err error) error {
+	if err == nil || !strings.HasPrefix(err.Error(), ErrDamaged.Error()) {
+		return err
+	}
+	return s.archive.ExplainDamage(ctx, s.plan, err)
 }
 
 func (s *archiveSource) getManifest() *Manifest { return s.manifest }
@@ -128,7 +137,7 @@ func (s *archiveSource) executeStep(ctx context.Context, phaseName string, step 
 			s.manifest.StartTimeBound, previous = max(s.manifest.StartTimeBound, totals.GetStartTimeBound()), totals
 		})
 	})
-	return summary, err
+	return summary, s.explainFailure(ctx, err)
 }
 
 // selectRunner also returns how many tasks may run at once.
@@ -168,7 +177,7 @@ func (s *archiveSource) selectRunner(ctx context.Context, step *api.RestoreStep)
 			},
 		})
 		if failureCount == maxTaskFailures {
-			return fmt.Errorf("%w; pass --local if only this process can read the archive", err)
+			return fmt.Errorf("%w; pass --local if only this process can read the archive, or has the room to sort it", err)
 		}
 		return err
 	}, tasksPerNode * len(nodeIDs), err

@@ -81,8 +81,7 @@ func (a *Archive) PlanRestore(ctx context.Context, timestamp int64) (*Plan, erro
 		case timestamp < plan.FirstTimestamp:
 			nextPlan = plan
 		case timestamp > plan.LastTimestamp:
-			return nil, errors.Join(fmt.Errorf("archive does not reach %s: the last restorable timestamp before it is %s",
-				FormatTimestamp(timestamp), FormatTimestamp(plan.LastTimestamp)), damage)
+			return nil, errors.Join(&gapError{timestamp, plan.LastTimestamp}, damage)
 		default:
 			plan.Timestamp = timestamp
 			return plan, nil
@@ -93,6 +92,25 @@ func (a *Archive) PlanRestore(ctx context.Context, timestamp int64) (*Plan, erro
 			FormatTimestamp(timestamp), FormatTimestamp(nextPlan.FirstTimestamp)), damage)
 	}
 	return nil, errors.Join(errors.New("archive is incomplete: it has no complete base copy together with the changes during that copy"), damage)
+}
+
+// gapError reports a timestamp above the end of the latest log that precedes it.
+type gapError struct{ timestamp, lastTimestamp int64 }
+
+func (e *gapError) Error() string {
+	return fmt.Sprintf("archive does not reach %s: the last restorable timestamp before it is %s", FormatTimestamp(e.timestamp), FormatTimestamp(e.lastTimestamp))
+}
+
+// ExplainDamage adds to damage, which a restore of plan has met, the last timestamp that uses an earlier base copy.
+func (a *Archive) ExplainDamage(ctx context.Context, plan *Plan, damage error) error {
+	timestamp := plan.FirstTimestamp - 1
+	_, err := a.PlanRestore(ctx, timestamp)
+	if gap, isGap := errors.AsType[*gapError](err); isGap {
+		timestamp = gap.lastTimestamp
+	} else if err != nil {
+		return damage
+	}
+	return fmt.Errorf("%w; the previous base copy restores up to --as-of %s", damage, FormatTimestamp(timestamp))
 }
 
 // planFromBase follows the logs of generations for as long as they connect. It returns nil if base cannot be restored.
