@@ -854,6 +854,7 @@ type BackupTaskSpec struct {
 	//	*BackupTaskSpec_CheckHistory
 	//	*BackupTaskSpec_CheckObjects
 	//	*BackupTaskSpec_Prune
+	//	*BackupTaskSpec_FindMarker
 	Kind          isBackupTaskSpec_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -984,6 +985,15 @@ func (x *BackupTaskSpec) GetPrune() *CompleteBase {
 	return nil
 }
 
+func (x *BackupTaskSpec) GetFindMarker() string {
+	if x != nil {
+		if x, ok := x.Kind.(*BackupTaskSpec_FindMarker); ok {
+			return x.FindMarker
+		}
+	}
+	return ""
+}
+
 type isBackupTaskSpec_Kind interface {
 	isBackupTaskSpec_Kind()
 }
@@ -1031,6 +1041,11 @@ type BackupTaskSpec_Prune struct {
 	Prune *CompleteBase `protobuf:"bytes,10,opt,name=prune,proto3,oneof"`
 }
 
+type BackupTaskSpec_FindMarker struct {
+	// Tests that the node's directory has the marker with this name, and so is the command's directory.
+	FindMarker string `protobuf:"bytes,11,opt,name=find_marker,json=findMarker,proto3,oneof"`
+}
+
 func (*BackupTaskSpec_Probe) isBackupTaskSpec_Kind() {}
 
 func (*BackupTaskSpec_Log) isBackupTaskSpec_Kind() {}
@@ -1048,6 +1063,8 @@ func (*BackupTaskSpec_CheckHistory) isBackupTaskSpec_Kind() {}
 func (*BackupTaskSpec_CheckObjects) isBackupTaskSpec_Kind() {}
 
 func (*BackupTaskSpec_Prune) isBackupTaskSpec_Kind() {}
+
+func (*BackupTaskSpec_FindMarker) isBackupTaskSpec_Kind() {}
 
 // Archives the changes of a shard above timestamp, without end.
 type ArchiveLogTask struct {
@@ -1812,7 +1829,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x19.handoffdb.BackupTaskSpecR\x04spec\x12\x1f\n" +
 	"\vis_canceled\x18\x03 \x01(\bR\n" +
 	"isCanceled\x12#\n" +
-	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xe8\x03\n" +
+	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\x8b\x04\n" +
 	"\x0eBackupTaskSpec\x126\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.handoffdb.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x05probe\x18\x02 \x01(\bH\x00R\x05probe\x12-\n" +
@@ -1826,7 +1843,9 @@ const file_archive_proto_rawDesc = "" +
 	"\rcheck_history\x18\b \x01(\x03H\x00R\fcheckHistory\x12%\n" +
 	"\rcheck_objects\x18\t \x01(\x03H\x00R\fcheckObjects\x12/\n" +
 	"\x05prune\x18\n" +
-	" \x01(\v2\x17.handoffdb.CompleteBaseH\x00R\x05pruneB\x06\n" +
+	" \x01(\v2\x17.handoffdb.CompleteBaseH\x00R\x05prune\x12!\n" +
+	"\vfind_marker\x18\v \x01(\tH\x00R\n" +
+	"findMarkerB\x06\n" +
 	"\x04kind\"\x82\x01\n" +
 	"\x0eArchiveLogTask\x12<\n" +
 	"\n" +
@@ -1988,6 +2007,7 @@ func file_archive_proto_init() {
 		(*BackupTaskSpec_CheckHistory)(nil),
 		(*BackupTaskSpec_CheckObjects)(nil),
 		(*BackupTaskSpec_Prune)(nil),
+		(*BackupTaskSpec_FindMarker)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

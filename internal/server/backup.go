@@ -9,6 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
@@ -32,6 +33,9 @@ func (s *Server) countCommits() uint64 {
 }
 
 func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec, report tasks.ReportFunc) (err error) {
+	if name := spec.GetFindMarker(); name != "" {
+		return objectstore.FindMarker(spec.Location.GetDestination(), name)
+	}
 	scratchPath := s.directory.GetScratchPath()
 	if err := os.MkdirAll(scratchPath, 0o700); err != nil {
 		return err

@@ -138,7 +138,7 @@ func OpenInUse(ctx context.Context, location *api.ArchiveLocation, scratchDirect
 }
 
 func (a *Archive) writeLabel(ctx context.Context, location *api.ArchiveLocation, identity api.ClusterIdentity) error {
-	upload, err := a.store.StartUpload()
+	upload, err := a.store.StartUpload(ctx, "")
 	if err != nil {
 		return err
 	}

@@ -55,8 +55,11 @@ type Writer struct {
 }
 
 // NewWriter starts an object.
-func (a *Archive) NewWriter() (*Writer, error) {
-	upload, err := a.store.StartUpload()
+func (a *Archive) NewWriter() (*Writer, error) { return a.NewNamedWriter(context.Background(), "") }
+
+// NewNamedWriter starts an object of any size, which Commit must get name for. It uploads in ctx while it is written.
+func (a *Archive) NewNamedWriter(ctx context.Context, name string) (*Writer, error) {
+	upload, err := a.store.StartUpload(ctx, name)
 	if err != nil {
 		return nil, err
 	}

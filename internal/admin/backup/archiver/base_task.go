@@ -82,11 +82,6 @@ func (c *BaseCopier) writeManifest(ctx context.Context, task *api.ArchiveBaseTas
 }
 
 func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.ArchiveBaseTask, start, end []byte) (*api.BasePiece, error) {
-	writer, err := c.Destination.NewWriter()
-	if err != nil {
-		return nil, err
-	}
-	defer writer.Close()
 	snapshot, err := c.Database.OpenSnapshot(ctx, start, end, client.WithTimeout(snapshotTimeout), client.WithRenewal())
 	if err != nil {
 		return nil, err
@@ -97,6 +92,12 @@ func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.Arc
 		// Only an unsafe recovery turns a clock back. The log task then fails too.
 		return nil, fmt.Errorf("snapshot at key %.64q has the timestamp %d, before the start of the log, %d", start, piece.Timestamp, task.Generation.StartTimestamp)
 	}
+	piece.ObjectName = archive.NewPieceName(task.Generation.Id, task.Shard, piece.Timestamp)
+	writer, err := c.Destination.NewNamedWriter(ctx, piece.ObjectName)
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Close()
 	for row, err := range snapshot.Scan(ctx, start, end) {
 		if err == nil {
 			err = writer.AddRow(row.Key, row.Value)
@@ -108,6 +109,5 @@ func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.Arc
 		pacer.addBytes(len(row.Key) + len(row.Value))
 	}
 	snapshot.Close()
-	piece.ObjectName = archive.NewPieceName(task.Generation.Id, task.Shard, piece.Timestamp)
 	return piece, writer.Commit(ctx, piece.ObjectName)
 }

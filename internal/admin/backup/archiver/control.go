@@ -15,6 +15,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/feedclient"
 )
@@ -49,10 +50,13 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 	for _, step := range []func() error{
 		func() error { return c.Cluster.ReadMessage(ctx, admin.ArchiveKey, record) },
 		checkDestination,
+		func() error { return c.checkDirectoryIsShared(ctx, location) },
 		func() error {
 			return archive.Initialize(ctx, location, c.Cluster.GetClusterIdentity(), record.IsRunning)
 		},
-		func() error { return c.probeNodes(ctx, location) },
+		func() error {
+			return c.probeNodes(ctx, &api.BackupTaskSpec{Location: location, Kind: &api.BackupTaskSpec_Probe{Probe: true}})
+		},
 	} {
 		if err := step(); err != nil {
 			return err
@@ -107,25 +111,41 @@ func (c *Controller) replaceIncompleteGeneration(ctx context.Context, status *ad
 	return loss != nil, err
 }
 
-// probeNodes checks that every reachable node can write to the destination.
-func (c *Controller) probeNodes(ctx context.Context, location *api.ArchiveLocation) error {
+// checkDirectoryIsShared precedes the label, which would let a node fill a mount point without its file system.
+func (c *Controller) checkDirectoryIsShared(ctx context.Context, location *api.ArchiveLocation) error {
+	if objectstore.IsURL(location.Destination) {
+		return nil
+	}
+	name, removeMarker, err := objectstore.CreateMarker(location.Destination)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.probeNodes(ctx, &api.BackupTaskSpec{Location: location, Kind: &api.BackupTaskSpec_FindMarker{FindMarker: name}}), removeMarker())
+}
+
+// probeNodes runs spec on every reachable node.
+func (c *Controller) probeNodes(ctx context.Context, spec *api.BackupTaskSpec) error {
 	nodeIDs, err := tasks.ListNodeIDs(ctx, c.Cluster.GetRouter())
 	if err != nil {
 		return err
 	}
 	dispatcher := tasks.NewDispatcher(c.Cluster, nodeTimeout)
-	spec := &api.BackupTaskSpec{Location: location, Kind: &api.BackupTaskSpec_Probe{Probe: true}}
 	var group errgroup.Group
 	group.SetLimit(probeParallelism)
 	for _, nodeID := range nodeIDs {
 		group.Go(func() error {
-			err := dispatcher.RunOnNode(ctx, nodeID, tasks.Task{ID: rand.Text(), StallTimeout: slowStallTimeout, NewSpec: func() *api.BackupTaskSpec { return spec }})
-			if err == nil || errors.Is(err, tasks.ErrUnreachable) {
+			isUnsupported := false
+			err := dispatcher.RunOnNode(ctx, nodeID, tasks.Task{
+				ID: rand.Text(), StallTimeout: slowStallTimeout, NewSpec: func() *api.BackupTaskSpec { return spec },
+				// A node of format version 4 reports no time, and cannot look for a marker.
+				HandleState: func(state *api.BackupTaskState) { isUnsupported = state.NodeTime == 0 && spec.GetFindMarker() != "" },
+			})
+			if err == nil || isUnsupported || errors.Is(err, tasks.ErrUnreachable) {
 				return nil
 			} else if tasks.IsRefusal(err) {
 				return err
 			}
-			return fmt.Errorf("every node must be able to write to %s: %w", location.Destination, err)
+			return fmt.Errorf("every node must be able to write to %s: %w", spec.Location.Destination, err)
 		})
 	}
 	return group.Wait()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
@@ -48,7 +49,7 @@ func (d directoryStore) DeleteAbandonedUploads() error {
 	return err
 }
 
-func (d directoryStore) StartUpload() (Upload, error) {
+func (d directoryStore) StartUpload(context.Context, string) (Upload, error) {
 	file, err := os.CreateTemp(d.getPath(uploadDirectory), "")
 	return directoryUpload{file, d}, err
 }
@@ -66,7 +67,9 @@ func (d directoryStore) List(ctx context.Context, directory, _ string) (names []
 	for _, entry := range entries {
 		names = append(names, entry.Name())
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return name == uploadDirectory || name == volume.RecoveryDirectoryName }), err
+	return slices.DeleteFunc(names, func(name string) bool {
+		return name == uploadDirectory || name == volume.RecoveryDirectoryName || strings.HasPrefix(name, markerPrefix)
+	}), err
 }
 
 func (d directoryStore) DeleteTree(_ context.Context, directory string) error {

@@ -15,7 +15,8 @@ import (
 type Store interface {
 	// Initialize creates what StartUpload needs.
 	Initialize() error
-	StartUpload() (Upload, error)
+	// StartUpload takes the name that Commit will get, or "". With a name it needs only a bounded buffer.
+	StartUpload(ctx context.Context, name string) (Upload, error)
 	// DeleteAbandonedUploads frees what dead processes have left in a directory.
 	DeleteAbandonedUploads() error
 	// Open returns an error that matches fs.ErrNotExist for an absent object.
@@ -27,7 +28,7 @@ type Store interface {
 	DeleteTree(ctx context.Context, directory string) error
 }
 
-// Upload is an object without a name yet.
+// Upload is an object that is not visible yet.
 type Upload interface {
 	io.Writer
 	// Commit creates or replaces the object with name.

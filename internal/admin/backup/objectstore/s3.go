@@ -88,6 +88,7 @@ func OmitCredentials(destination string) string {
 type s3Store struct {
 	client                           *minio.Client
 	bucket, prefix, scratchDirectory string
+	idleTimeout                      time.Duration
 }
 
 func openS3(destination, scratchDirectory string) (Store, error) {
@@ -107,7 +108,7 @@ func openS3(destination, scratchDirectory string) (Store, error) {
 		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
 		Secure: endpoint.Scheme == "https", Region: parsed.Query().Get("region"), MaxRetries: maxAttempts,
 	})
-	return &s3Store{client, parsed.Host, parsed.Path, scratchDirectory}, err
+	return &s3Store{client, parsed.Host, parsed.Path, scratchDirectory, idleTimeout}, err
 }
 
 func (s *s3Store) getKey(name string) string {
@@ -123,20 +124,43 @@ func (s *s3Store) Initialize() error { return nil }
 // DeleteAbandonedUploads leaves incomplete multipart uploads to the lifecycle rules of the bucket.
 func (s *s3Store) DeleteAbandonedUploads() error { return nil }
 
-func (s *s3Store) StartUpload() (Upload, error) {
-	file, err := os.CreateTemp(s.scratchDirectory, "upload")
-	if err != nil {
-		return nil, err
-	}
-	return s3Upload{file, s}, os.Remove(file.Name())
-}
-
 func (s *s3Store) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	content, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.getKey(name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	ctx, cancel := context.WithCancelCause(ctx)
+	d := &s3Download{store: s, name: name, cancel: cancel}
+	d.timer = time.AfterFunc(s.idleTimeout, func() { cancel(fmt.Errorf("no data for %v", s.idleTimeout)) })
+	defer d.timer.Stop()
+	var err error
+	if d.body, _, _, err = (minio.Core{Client: s.client}).GetObject(ctx, s.bucket, s.getKey(name), minio.GetObjectOptions{}); err == nil {
+		return d, nil
+	}
+	if cancel(nil); minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
-	return content, s.describeFailure("read", name, err)
+	return nil, s.describeFailure("read", name, err)
+}
+
+// s3Download counts only the time inside Read toward its timeout, since its reader may wait for a partition.
+type s3Download struct {
+	store  *s3Store
+	name   string
+	body   io.ReadCloser
+	timer  *time.Timer
+	cancel context.CancelCauseFunc
+}
+
+func (d *s3Download) Read(buffer []byte) (int, error) {
+	d.timer.Reset(d.store.idleTimeout)
+	defer d.timer.Stop()
+	byteCount, err := d.body.Read(buffer)
+	if !errors.Is(err, io.EOF) {
+		err = d.store.describeFailure("read", d.name, err)
+	}
+	return byteCount, err
+}
+
+func (d *s3Download) Close() error {
+	defer d.cancel(nil)
+	return d.body.Close()
 }
 
 func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
@@ -146,6 +170,8 @@ func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names
 		options.StartAfter = prefix + startAfter
 	}
 	defer activity.RecordStep(ctx)
+	ctx, cancel := activity.WithIdleTimeout(ctx, s.idleTimeout)
+	defer cancel()
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
 			return nil, s.describeFailure("list", directory, object.Err)
@@ -157,7 +183,7 @@ func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names
 	}
 	slices.Sort(names)
 	// A canceled listing ends without an error.
-	return names, ctx.Err()
+	return names, s.describeFailure("list", directory, context.Cause(ctx))
 }
 
 func (s *s3Store) DeleteTree(ctx context.Context, directory string) error {
@@ -184,30 +210,3 @@ func (s *s3Store) describeFailure(operation, name string, err error) error {
 	}
 	return fmt.Errorf("%s s3://%s/%s: %w", operation, s.bucket, s.getKey(name), err)
 }
-
-// s3Upload is buffered in an unlinked file, so that it needs little memory and can be sent again.
-type s3Upload struct {
-	*os.File
-	store *s3Store
-}
-
-func (u s3Upload) Commit(ctx context.Context, name string) error {
-	size, err := u.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := activity.WithIdleTimeout(ctx, idleTimeout)
-	defer cancel()
-	_, err = u.store.client.PutObject(ctx, u.store.bucket, u.store.getKey(name), io.NewSectionReader(u, 0, size), size, minio.PutObjectOptions{Progress: stepRecorder{ctx}})
-	return u.store.describeFailure("write", name, err)
-}
-
-// stepRecorder is read once for each part of an upload's content that is sent.
-type stepRecorder struct{ ctx context.Context }
-
-func (r stepRecorder) Read(sent []byte) (int, error) {
-	activity.RecordStep(r.ctx)
-	return len(sent), nil
-}
-
-func (u s3Upload) Close() { _ = u.File.Close() }
