@@ -9,7 +9,7 @@
 #include "properties.pml"
 
 #define DURABILITY   1 /* no leader lacks a committed entry */
-#define AVAILABILITY 2 /* a recovery can omit any one of five voters, and the subject of a pending change between four and five */
+#define AVAILABILITY 2 /* a recovery can omit any one of five voters, also during a demotion, and a fifth whose promotion is pending */
 
 /* get_voters is the set of voters after the entry at index, with one bit per node. */
 #if defined(SEQUENCE_GROW)
@@ -99,7 +99,7 @@ inline find_change(index) {
 
 inline discard_stale_match() { stale_match = 0; informed_nodes = 0 }
 
-/* Sets is_sufficient if replies has all possible voters, or all but one that votes only in configurations of five or more. */
+/* Sets is_sufficient if replies has all possible voters, or all but one that is in no small configuration. Four are small unless five are the newest committed ones. */
 inline evaluate_replies(replies) {
 	newest_change = change[n]; newest_last = last[n];
 #ifndef BUG_ONLY_OWN_CONFIGURATIONS
@@ -123,7 +123,8 @@ inline evaluate_replies(replies) {
 #ifdef BUG_PENDING_CHANGE_OMITS_NOBODY
 		if :: count_bits(voters) < MIN_VOTERS_FOR_QUORUM -> required_voters = ALL_NODES :: else fi
 #else
-		if :: count_bits(voters) < MIN_VOTERS_FOR_QUORUM -> required_voters = required_voters | voters :: else fi
+		present_voters = get_voters(newest_change);
+		if :: count_bits(voters) < MIN_VOTERS_FOR_QUORUM - (count_bits(present_voters) >= MIN_VOTERS_FOR_QUORUM) -> required_voters = required_voters | voters :: else fi
 #endif
 	}
 	voters = possible_voters & ~((replies) | 1 << n);
@@ -178,7 +179,7 @@ inline check_availability() {
 		evaluate_replies(ALL_NODES & ~(1 << n | 1 << nodes));
 		/* The voters of the first and of the last possible configuration. */
 		voters = get_voters(newest_change); present_voters = get_voters(newest_last);
-		check(AVAILABILITY, is_sufficient || count_bits(voters) < 5 || count_bits(present_voters) < 5);
+		check(AVAILABILITY, is_sufficient || count_bits(voters) < 5 || count_bits(present_voters) < 4);
 		check(AVAILABILITY, is_sufficient || newest_last != newest_change + 1 || (voters | present_voters) != 31 || (voters ^ present_voters) != 1 << nodes)
 	}
 	skip

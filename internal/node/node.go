@@ -262,7 +262,7 @@ func (n *Node) expireSilentPeers() {
 }
 
 func (n *Node) announceDrain() {
-	n.detector.Self.IsDraining = n.isDrained || n.isStopping
+	n.detector.Self.IsDraining, n.detector.Self.IsStopping = n.isDrained || n.isStopping, n.isStopping
 	n.detector.PingPeers(n.loop.Now())
 	n.publishView()
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
+	"github.com/handoffdb/handoffdb/internal/partition/membership"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
@@ -50,6 +51,13 @@ func (n *Node) StartReceiptRead() (readID uint64) { return n.replicas.StartRecei
 // SetReceipts implements cleanstop.Node.
 func (n *Node) SetReceipts(readID uint64, receipts []*api.StopReceipt) {
 	n.replicas.SetReceipts(readID, receipts)
+}
+
+// AwaitsDemotion implements cleanstop.Node.
+func (n *Node) AwaitsDemotion() bool {
+	metadata, view := n.directory.GetRoute(api.MetadataPartitionID).GetPartition(), n.getSharedView()
+	return metadata.HasVoter(n.id) && membership.IsDemotedAtStop(metadata, n.directory.GetPolicy(), view, n.id) &&
+		len(metadata.Voters) >= api.ReplicaCount && metadata.HasMajorityAfterRemoval(n.id, func(id uint64) bool { return view[id].IsHealthy() })
 }
 
 // SilenceReplicas implements cleanstop.Node.

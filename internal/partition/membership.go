@@ -42,6 +42,7 @@ func (l *leader) planMembership(responderID uint64, report *peerpb.LivenessRepor
 	progress := membership.Progress{
 		LeaderID: w.nodeID, Followers: w.followerBuffer, LaggingIDs: r.lagging.ListIDs(), AdditionIndex: r.additionIndex,
 		StoppedID: l.findStoppedVoter(), HasDiskShortage: l.GetDiskShortage().State != api.DiskState_DISK_STATE_NORMAL,
+		ClusterPolicy: w.directory.GetPolicy(),
 	}
 	return membership.PlanChange(r.descriptor, w.getMembershipPolicy(), progress, membership.Liveness{View: w.view, ResponderID: responderID, Report: report})
 }

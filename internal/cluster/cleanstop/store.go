@@ -12,12 +12,21 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 )
 
-const collectionPollInterval = 2 * time.Millisecond
+const (
+	collectionPollInterval = 2 * time.Millisecond
+	// demotionTimeout covers a failover of the metadata partition.
+	demotionTimeout = 1500 * time.Millisecond
+)
 
 // StoreReceipt ends the process's part in its partitions, and returns the number of replicas whose
 // stop it has proved. The process must exit afterwards, even after an error.
 func StoreReceipt(ctx context.Context, config Config) (replicaCount int, err error) {
 	system := platform.FromContext(ctx)
+	for deadline := system.GetMonotonicTime() + demotionTimeout; config.Node.AwaitsDemotion() && system.GetMonotonicTime() < deadline; {
+		if err := system.Sleep(ctx, collectionPollInterval); err != nil {
+			return 0, err
+		}
+	}
 	ctx, cancel := system.WithTimeout(ctx, stopTimeout)
 	defer cancel()
 	var receipt atomic.Pointer[api.StopReceipt]

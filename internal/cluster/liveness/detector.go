@@ -62,7 +62,7 @@ type Detector struct {
 	// tickAdvance is how much less than PingInterval the next Tick is due after the last.
 	tickAdvance time.Duration
 
-	// Self is this node's own state. The caller keeps IsDraining and DiskState current.
+	// Self is this node's own state. The caller keeps IsDraining, IsStopping and DiskState current.
 	Self Peer
 
 	nodeID      uint64
@@ -177,7 +177,7 @@ func (d *Detector) sendPing(nodeID uint64, now time.Duration) {
 	ping := &peerpb.Ping{
 		Incarnation: d.Self.Incarnation, SendTime: int64(now), Monitoring: peer.isMonitored,
 		EchoIncarnation: peer.last.GetIncarnation(), EchoTime: peer.last.GetSendTime(),
-		Stalled: d.Self.IsStalled || d.Self.IsDiskFull(), Draining: d.Self.IsDraining, Degraded: d.Self.IsDegraded,
+		Stalled: d.Self.IsStalled || d.Self.IsDiskFull(), Draining: d.Self.IsDraining, Stopping: d.Self.IsStopping, Degraded: d.Self.IsDegraded,
 		EchoDelay: int64(max(now-peer.receiveTime, 1)), MinRoundTrip: int64(peer.minRoundTrip),
 		LogLatency: int64(d.monitor.log.getHighest()), LinkLatency: int64(d.monitor.link.getHighest()),
 		CpuDelay: int64(d.monitor.cpu.delays.getHighest()),
@@ -255,7 +255,7 @@ func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
 func (d *Detector) evaluatePeer(peer *peerState, now time.Duration) Peer {
 	result := Peer{
 		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable,
-		DiskState: peer.last.GetDiskState(), IsDraining: peer.last.GetDraining(), IsDegraded: peer.last.GetDegraded(),
+		DiskState: peer.last.GetDiskState(), IsDraining: peer.last.GetDraining(), IsStopping: peer.last.GetStopping(), IsDegraded: peer.last.GetDegraded(),
 	}
 	result.IsStalled = peer.last.GetStalled() && !result.IsDiskFull()
 	if result.IsHealthy() {

@@ -15,6 +15,8 @@ type Peer struct {
 	// slower than those of its own peers.
 	IsDegraded bool
 	IsDraining bool
+	// IsStopping is set once the peer's process has announced its exit.
+	IsStopping bool
 	DiskState  api.DiskState
 	// IsDead is set once the peer has not been healthy for the dead timeout.
 	IsDead bool

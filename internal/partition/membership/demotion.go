@@ -3,6 +3,8 @@ package membership
 import (
 	"slices"
 
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -10,7 +12,8 @@ import (
 // a joint quorum, after which a later report demotes that voter.
 func (p *planner) planDemotion(reporterID uint64, report *peerpb.LivenessReport) (plan Plan) {
 	index := slices.IndexFunc(p.partition.Voters, func(id uint64) bool {
-		return id != reporterID && p.isDemotable(id) && (slices.Contains(report.GetDeadIds(), id) || p.mustSpareDisk(id))
+		isConfirmed := id != reporterID && (slices.Contains(report.GetDeadIds(), id) || p.mustSpareDisk(id))
+		return p.isDemotable(id) && (isConfirmed || p.isDemotedAtStop(id))
 	})
 	switch {
 	case index < 0:
@@ -24,12 +27,23 @@ func (p *planner) planDemotion(reporterID uint64, report *peerpb.LivenessReport)
 
 // isDemotable reports whether the leader's own view calls for the demotion of voterID.
 func (p *planner) isDemotable(voterID uint64) bool {
-	if len(p.partition.Voters) <= minVoterCount || voterID == p.progress.StoppedID || !p.view[voterID].IsDead && !p.mustSpareDisk(voterID) {
+	if len(p.partition.Voters) <= minVoterCount || voterID == p.progress.StoppedID || !p.view[voterID].IsDead && !p.mustSpareDisk(voterID) && !p.isDemotedAtStop(voterID) {
 		return false
 	}
 	// A demotion commits only on both remaining voters, even if this one returns meanwhile.
 	awaitsOther := slices.ContainsFunc(p.progress.LaggingIDs, func(id uint64) bool { return id != voterID })
 	return !awaitsOther && p.partition.HasMajorityAfterRemoval(voterID, func(id uint64) bool { return p.view[id].IsHealthy() })
+}
+
+// IsDemotedAtStop reports whether nodeID is about to exit, and would wait for all of five voters at its return. It
+// loses its vote while it can still help to commit that, unless most replicas stop, as in a stop of the cluster.
+func IsDemotedAtStop(partition *api.Descriptor, policy *api.ClusterPolicy, view liveness.View, nodeID uint64) bool {
+	isStopping := func(id uint64) bool { return view[id].IsStopping }
+	return isStopping(nodeID) && partition.NeedsRecoveryCounts() && !policy.AllowsOmission(partition.Id) && partition.CountReplicas(isStopping) < partition.GetMinCopyCount()
+}
+
+func (p *planner) isDemotedAtStop(nodeID uint64) bool {
+	return nodeID != p.progress.LeaderID && IsDemotedAtStop(p.partition, p.progress.ClusterPolicy, p.view, nodeID)
 }
 
 // mustSpareDisk reports whether further writes would fill the last space of a voter. It

@@ -26,6 +26,7 @@
 // voters be gone too. It therefore proposes a demotion only when a remaining voter answers a
 // heartbeat, and finds the node dead as well. If that voter instead reaches all replicas for a
 // second, it becomes the leader. A voter that has proved its clean stop (package cleanstop) is not demoted.
+// The metadata partition stores those proofs, so its five replicas in a cluster with three have none. It demotes a stopping voter at once.
 //
 // The leader promotes the learner as soon as it answers again without having lost data, before it
 // has caught up. The other two voters still commit by themselves, and the third vote lets the

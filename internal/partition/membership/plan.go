@@ -35,6 +35,8 @@ type Progress struct {
 	StoppedID uint64
 	// HasDiskShortage is set while the partition refuses writes for lack of space.
 	HasDiskShortage bool
+	// ClusterPolicy is the newest that the leader knows, or nil.
+	ClusterPolicy *api.ClusterPolicy
 }
 
 // FollowerProgress describes one follower in the current term.
@@ -80,7 +82,7 @@ func (p Plan) IsPromotion() bool {
 func IsStable(partition *api.Descriptor, view liveness.View) bool {
 	hasFailed := func(id uint64) bool {
 		peer := view[id]
-		return peer.IsDead || peer.IsDiskExhausted()
+		return peer.IsDead || peer.IsDiskExhausted() || peer.IsStopping && partition.Id == api.MetadataPartitionID
 	}
 	return len(partition.Learners) == 0 && partition.Leaving == 0 && !slices.ContainsFunc(partition.Voters, hasFailed)
 }

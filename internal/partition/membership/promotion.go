@@ -27,7 +27,7 @@ func (p *planner) planPromotion(learnerIDs ...uint64) (plan Plan) {
 func (p *planner) isPromotable(learnerID uint64) bool {
 	partition, peer := p.partition, p.view[learnerID]
 	isNeeded := learnerID != partition.Leaving || len(partition.Voters) == minVoterCount && partition.HasDemoted(learnerID)
-	return isNeeded && peer.IsHealthy() && !peer.IsDiskExhausted()
+	return isNeeded && peer.IsHealthy() && !peer.IsDiskExhausted() && !p.isDemotedAtStop(learnerID)
 }
 
 // canPromoteEarly reports whether learner may vote before it has caught up. The quorum must

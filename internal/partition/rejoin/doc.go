@@ -21,8 +21,8 @@
 //
 // # Five voters
 //
-// Each round of a recovery may omit one of five replicas, unless it votes in a configuration of four or fewer that
-// may be committed (api.ListRequiredVoters). A floor that only such a voter reaches is dropped by another recovery. That voter may be a leader or a candidate that has counted a
+// Each round of a recovery may omit one of five replicas, unless it votes in a smaller configuration that
+// needs all replies (api.ListRequiredVoters). A floor that only such a voter reaches is dropped by another recovery. That voter may be a leader or a candidate that has counted a
 // forgotten acknowledgement or vote. The rest of its quorum then includes a voter that has synced
 // the new recovery count. The caller must therefore send all known counts with each Raft message of
 // such a partition, and discard what a voter has contributed under a lower count. The metadata

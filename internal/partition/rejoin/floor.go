@@ -13,11 +13,12 @@ import (
 // that this replica acknowledged before its restart.
 //
 // A node whose demotion or removal the replica has applied since then no longer counts. It cannot
-// campaign, and whatever committed after that change is in the reply of a remaining voter.
+// campaign, and whatever committed after that change is in the reply of a remaining voter, unless the
+// recovery has omitted one.
 func (m *Machine) IsBelowFloor(position *api.LogPosition) bool {
 	applied := m.target.GetDescriptor()
 	for nodeID, reply := range m.recovery.replies {
-		hasLeft := applied.GetGeneration() > m.recovery.newest.Generation && !applied.HasVoter(nodeID)
+		hasLeft := !m.recovery.hasOmittedVoter && applied.GetGeneration() > m.recovery.newest.Generation && !applied.HasVoter(nodeID)
 		if !hasLeft && position.IsOlderThan(reply.Last) {
 			return true
 		}

@@ -13,10 +13,8 @@ const (
 	omitHealthyTickCount   = 20
 )
 
-// allowsOmission is false for the metadata partition of a cluster with three replicas. The omission
-// exposes it to two old disks, and that cluster needs the omitted node for its other partitions anyway.
 func (m *Machine) allowsOmission() bool {
-	return m.partitionID != api.MetadataPartitionID || m.service.Directory.GetPolicy().GetVoterCount() >= api.MaxVoterCount
+	return m.service.Directory.GetPolicy().AllowsOmission(m.partitionID)
 }
 
 // mayOmitVoter reports whether the recovery may end without the reply of some voter.

@@ -25,6 +25,8 @@ type recovery struct {
 	// isOmissionBlocked is set if that holds only because one of five voters, or one beside a receipt, has not
 	// answered. The others are then asked again too, since one may catch up, or get its replica from a split.
 	isOmissionBlocked bool
+	// hasOmittedVoter is set once a round has ended without one of five voters.
+	hasOmittedVoter bool
 	// abandonedIDs are the nodes that an operator has declared permanently lost.
 	abandonedIDs []uint64
 	// lastIndex bounds the entries that an earlier run could have applied.
@@ -141,6 +143,7 @@ func (m *Machine) advanceRecovery() (unanswered []uint64) {
 		}
 		// Its reply to the first round must not be the floor, which no other voter might reach.
 		delete(m.recovery.replies, unanswered[0])
+		m.recovery.hasOmittedVoter = m.recovery.hasOmittedVoter || m.recovery.newest.HasVoter(unanswered[0])
 		unanswered = nil
 	} else if len(unanswered) == 1 && m.endRoundWithReceipt(unanswered[0]) {
 		unanswered = nil

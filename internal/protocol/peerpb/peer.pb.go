@@ -792,6 +792,8 @@ type Ping struct {
 	// Set only if the sender makes progress.
 	DiskState api.DiskState `protobuf:"varint,15,opt,name=disk_state,json=diskState,proto3,enum=handoffdb.DiskState" json:"disk_state,omitempty"`
 	Draining  bool          `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The sender's process is about to exit. draining is then set too.
+	Stopping bool `protobuf:"varint,19,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The sender monitors the receiver, which must send pings in return.
 	Monitoring bool `protobuf:"varint,8,opt,name=monitoring,proto3" json:"monitoring,omitempty"`
 	// The sender's count of directory changes, and a hash of the content.
@@ -898,6 +900,13 @@ func (x *Ping) GetDiskState() api.DiskState {
 func (x *Ping) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Ping) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -2207,7 +2216,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x0eunserved_terms\x18\x15 \x03(\x04R\runservedTermsJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +
 	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
-	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xe8\x05\n" +
+	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\x84\x06\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -2216,7 +2225,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\astalled\x18\x05 \x01(\bR\astalled\x123\n" +
 	"\n" +
 	"disk_state\x18\x0f \x01(\x0e2\x14.handoffdb.DiskStateR\tdiskState\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1e\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1a\n" +
+	"\bstopping\x18\x13 \x01(\bR\bstopping\x12\x1e\n" +
 	"\n" +
 	"monitoring\x18\b \x01(\bR\n" +
 	"monitoring\x12+\n" +

@@ -1,0 +1,48 @@
+package recovery
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+)
+
+// A zone with two metadata voters is drained and stopped. A third voter crashes before, during or after the stop.
+func TestPartitionsServeAfterZoneUpgradeWithCrash(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []uint32{api.ReplicaCount, api.MaxVoterCount} {
+		for _, crashTime := range []time.Duration{-2 * time.Second, 100 * time.Millisecond, time.Second, 5 * time.Second, 10 * time.Second} {
+			config := sim.NewScriptConfig()
+			config.NodeCount, config.KeepsReceipts, config.ClampsClocks, config.Policy = 5, true, true, &api.ClusterPolicy{ReplicaCount: replicaCount}
+			config.Zones = map[uint64]string{1: "east", 2: "north", 3: "west", 4: "east", 5: "west"}
+			t.Run(fmt.Sprintf("%d replicas, crash at %v", replicaCount, crashTime), func(t *testing.T) {
+				sim.RunScript(t, config, func(s *sim.Script) {
+					const stopTime, absence = 3 * time.Second, 12 * time.Second
+					zoneIDs, crashed := []uint64{1, 4}, s.GetMachine(sim.DrawElement[uint64](s.Scheduler, 2, 3, 5))
+					s.PutValue(sim.FirstKey, "paid")
+					s.SleepFor(time.Second)
+					s.RequireSuccess("drain", s.Admin.DrainNodes(s.NewContext(), zoneIDs))
+					s.Schedule(stopTime+crashTime, func() { crashed.CrashProcess(sim.CrashPowerLoss) })
+					s.SleepFor(stopTime)
+					for _, id := range zoneIDs {
+						s.GetMachine(id).TerminateProcess(func() {})
+					}
+					s.SleepFor(absence)
+					for _, id := range zoneIDs {
+						s.GetMachine(id).StartProcess()
+					}
+					_, err := s.Admin.AllocatePartitionID(s.NewContext())
+					s.RequireSuccess("write to the metadata partition", err)
+					// Three replicas need the receipts, which the metadata partition cannot store after an earlier crash.
+					if replicaCount == api.ReplicaCount && crashTime < time.Second {
+						crashed.StartProcess()
+					}
+					s.RequireValue(s.Store, sim.FirstKey, "paid")
+					s.PutValue(sim.SecondKey, "paid")
+				})
+			})
+		}
+	}
+}
