@@ -11,6 +11,9 @@ import (
 // cause, so the reruns are then spaced as if it had ended. Each one that comes too early is refused again,
 // and keeps its position by its age. See journal/bugs/rerun-times-outlast-their-cause.md.
 
+// maxEarlyRerunDelay bounds the delay of a rerun during slow turns, unless the key's best rate needs a longer one.
+const maxEarlyRerunDelay = 500 * time.Millisecond
+
 // turnBaseline is the usual time for which the transactions of one event loop hold their locks.
 type turnBaseline struct {
 	mean time.Duration
@@ -50,7 +53,7 @@ func (k *keyQueues) refuseDuringSlowTurns(c *transaction, isRerun bool, queueWai
 	if reruns.times = reruns.times[dueCount:]; len(reruns.times) == 0 {
 		reruns.startTime = now
 	}
-	rerunTime := max(queue.lastRerunTime+k.baseline.minMean, now+min(queueWait/2, maxRerunQueueWait))
+	rerunTime := max(queue.lastRerunTime+k.baseline.minMean, now+min(queueWait/2, maxEarlyRerunDelay))
 	expectedWait := rerunTime - now + maxRerunQueueWait
 	if !isRerun && now-reruns.startTime > rerunTimeout/2 {
 		expectedWait = max(expectedWait, 2*(queueWait+time.Duration(len(reruns.times))*queue.turnTime))

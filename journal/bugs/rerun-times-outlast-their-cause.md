@@ -6,7 +6,7 @@
 
 **Cause.** The leader spaced a busy key's reruns by its current turns. Each second of the spike booked 22 s, and a client cannot be woken. Once the bookings reached the deadline, calls were refused.
 
-**Fix.** Each loop keeps a baseline of how long its transactions hold their locks. While a key's turns take over four times that, its reruns are spaced by the baseline, and start within a second. One that comes too early is refused again, and its age keeps its position. New calls are refused only after the slow turns have lasted for half of their deadline. The slowest payment now takes 4.3 s, and none fails. Released clients need no change.
+**Fix.** Each loop keeps a baseline of how long its transactions hold their locks. While a key's turns take over four times that, its reruns are spaced by the baseline, and start within 500 ms if that spacing allows. One that comes too early is refused again, and its age keeps its position. New calls are refused only after the slow turns have lasted for half of their deadline. The slowest payment now takes 4.3 s, and none fails. Released clients need no change.
 
 **Rejected.**
 - A fixed threshold for a slow turn would not suit regions.
