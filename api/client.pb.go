@@ -1296,6 +1296,9 @@ type Response struct {
 	// With an undecided outcome: Status.subscriber_partition_id gets a RecordNotice, unless the leader changes.
 	IsSubscribed bool           `protobuf:"varint,600,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
 	Digest       *ReplicaDigest `protobuf:"bytes,650,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In response to a first Statement or Commit whose priority is further than MaxPriorityOffset
+	// from the node's clamped wall time: that time, in Unix nanoseconds.
+	WallTime int64 `protobuf:"varint,730,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// In response to a Drain that had no effect: the Drain.version that the node expects.
 	NextDrainVersion uint64 `protobuf:"varint,800,opt,name=next_drain_version,json=nextDrainVersion,proto3" json:"next_drain_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1568,6 +1571,13 @@ func (x *Response) GetDigest() *ReplicaDigest {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Response) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
 }
 
 func (x *Response) GetNextDrainVersion() uint64 {
@@ -1884,7 +1894,7 @@ type TransactionHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A TransactionID.
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Start time of the first attempt, in Unix nanoseconds. Lower is older, and
+	// Start time of the first attempt, in Unix nanoseconds by the nodes' clocks. Lower is older, and
 	// the older transaction wins a deadlock.
 	Priority int64 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The epoch returned by the previous statement on this partition, or 0 if no
@@ -1925,6 +1935,9 @@ type TransactionHeader struct {
 	// From a detached transaction with TransactionToken.skips_reuse_check: the coordinator need not log
 	// a marker before the first statement. A leader of format version 3 logs it regardless.
 	SkipsStatementMarker bool `protobuf:"varint,602,opt,name=skips_statement_marker,json=skipsStatementMarker,proto3" json:"skips_statement_marker,omitempty"`
+	// With a Statement of a restricted certificate: the keys at which its rights change, in ascending order.
+	// The receiving node or the gateway sets them. An escalated lock covers no gap that contains one.
+	PermissionBoundaries [][]byte `protobuf:"bytes,730,rep,name=permission_boundaries,json=permissionBoundaries,proto3" json:"permission_boundaries,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2076,6 +2089,13 @@ func (x *TransactionHeader) GetSkipsStatementMarker() bool {
 		return x.SkipsStatementMarker
 	}
 	return false
+}
+
+func (x *TransactionHeader) GetPermissionBoundaries() [][]byte {
+	if x != nil {
+		return x.PermissionBoundaries
+	}
+	return nil
 }
 
 type Mutation struct {
@@ -4147,7 +4167,7 @@ const file_client_proto_rawDesc = "" +
 	"renewLease\x126\n" +
 	"\n" +
 	"get_digest\x18\x8b\x05 \x01(\v2\x14.handoffdb.GetDigestH\x00R\tgetDigestB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\x8e\r\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xac\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -4187,7 +4207,8 @@ const file_client_proto_rawDesc = "" +
 	"\x14has_stale_loss_count\x18\xc8\x01 \x01(\bR\x11hasStaleLossCount\x12\x1c\n" +
 	"\towner_tag\x18\x98\x02 \x01(\rR\bownerTag\x12$\n" +
 	"\ris_subscribed\x18\xd8\x04 \x01(\bR\fisSubscribed\x121\n" +
-	"\x06digest\x18\x8a\x05 \x01(\v2\x18.handoffdb.ReplicaDigestR\x06digest\x12-\n" +
+	"\x06digest\x18\x8a\x05 \x01(\v2\x18.handoffdb.ReplicaDigestR\x06digest\x12\x1c\n" +
+	"\twall_time\x18\xda\x05 \x01(\x03R\bwallTime\x12-\n" +
 	"\x12next_drain_version\x18\xa0\x06 \x01(\x04R\x10nextDrainVersion\"J\n" +
 	"\vExpiryBound\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\x12\x1d\n" +
@@ -4213,7 +4234,7 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\bR\x16participantUnavailable\x12\x1f\n" +
 	"\n" +
 	"unexecuted\x18\xc8\x01 \x01(\bR\n" +
-	"unexecuted\"\xdf\x04\n" +
+	"unexecuted\"\x95\x05\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -4234,7 +4255,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
 	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\x125\n" +
-	"\x16skips_statement_marker\x18\xda\x04 \x01(\bR\x14skipsStatementMarker\"\xc5\x01\n" +
+	"\x16skips_statement_marker\x18\xda\x04 \x01(\bR\x14skipsStatementMarker\x124\n" +
+	"\x15permission_boundaries\x18\xda\x05 \x03(\fR\x14permissionBoundaries\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -1265,6 +1265,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.WallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTime))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.SnapshotCatalog != nil {
 		size, err := m.SnapshotCatalog.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1937,6 +1944,17 @@ func (m *TransactionHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PermissionBoundaries) > 0 {
+		for iNdEx := len(m.PermissionBoundaries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PermissionBoundaries[iNdEx])
+			copy(dAtA[i:], m.PermissionBoundaries[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PermissionBoundaries[iNdEx])))
+			i--
+			dAtA[i] = 0x2d
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if m.SkipsStatementMarker {
 		i--
@@ -4693,6 +4711,9 @@ func (m *Response) SizeVT() (n int) {
 		l = m.SnapshotCatalog.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WallTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTime))
+	}
 	if m.NextDrainVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextDrainVersion))
 	}
@@ -4852,6 +4873,12 @@ func (m *TransactionHeader) SizeVT() (n int) {
 	}
 	if m.SkipsStatementMarker {
 		n += 3
+	}
+	if len(m.PermissionBoundaries) > 0 {
+		for _, b := range m.PermissionBoundaries {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8668,6 +8695,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 800:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextDrainVersion", wireType)
@@ -9665,6 +9711,38 @@ func (m *TransactionHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsStatementMarker = bool(v != 0)
+		case 730:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermissionBoundaries", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PermissionBoundaries = append(m.PermissionBoundaries, make([]byte, postIndex-iNdEx))
+			copy(m.PermissionBoundaries[len(m.PermissionBoundaries)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17148,6 +17226,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 800:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextDrainVersion", wireType)
@@ -18147,6 +18244,37 @@ func (m *TransactionHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipsStatementMarker = bool(v != 0)
+		case 730:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermissionBoundaries", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PermissionBoundaries = append(m.PermissionBoundaries, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,6 +138,7 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 	txn := c.Begin(options...)
 	txn.rerunState = c.newRerunState(ctx, nil)
 	var refusals refusalBackoff
+	clockOffset, startTime := c.router.GetClockOffset(), c.platform.GetMonotonicTime()
 	for attemptCount := 1; ; attemptCount++ {
 		err := txn.runAttempt(ctx, body)
 		if err == nil {
@@ -164,6 +165,10 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 		}
 		previous := txn
 		txn = c.Begin(options...)
+		if offset := c.router.GetClockOffset(); offset != clockOffset {
+			// The age of the earlier attempts is from a wrong clock.
+			clockOffset, previous.priority = offset, txn.priority-int64(c.platform.GetMonotonicTime()-startTime)
+		}
 		txn.priority, txn.rerunState = previous.priority, c.newRerunState(ctx, previous.err)
 	}
 }

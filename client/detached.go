@@ -73,7 +73,7 @@ func (c *Client) ExecuteDetached(ctx context.Context, token Token, statement *ap
 	if err != nil {
 		return nil, nil, err
 	}
-	t.caller = platform.GetCaller(ctx)
+	t.caller, t.permissionBoundaries = platform.GetCaller(ctx), platform.GetPermissionBoundaries(ctx)
 	// The digest keeps a different statement from passing as a resent one, whose
 	// writes a partition would skip. The lowest bit is left to the commit.
 	digest := txnclient.ComputeChecksum(api.MustMarshal(statement))

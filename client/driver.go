@@ -200,6 +200,7 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		LossCount:       p.lossCount,
 
 		AnsweredStatementNumber: p.answeredStatementNumber,
+		PermissionBoundaries:    t.permissionBoundaries,
 		SkipsStatementMarker:    t.skipsTokenReuseCheck,
 	}
 }

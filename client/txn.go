@@ -49,6 +49,8 @@ type Txn struct {
 	detachedTimeout time.Duration
 	// skipsTokenReuseCheck is set for a detached transaction with WithoutTokenReuseCheck.
 	skipsTokenReuseCheck bool
+	// permissionBoundaries are those of the gateway's caller.
+	permissionBoundaries [][]byte
 	// resultBytes is what the call of a detached transaction has read.
 	resultBytes int
 	// clearResult drops the rows that a detached statement has collected.
@@ -90,7 +92,7 @@ func (c *Client) Begin(options ...TxnOption) *Txn {
 	return &Txn{
 		client:          c,
 		startTime:       c.router.AdjustStartTime(wallTime),
-		priority:        wallTime,
+		priority:        c.router.AdjustPriority(wallTime),
 		deadline:        c.platform.GetMonotonicTime() + settings.timeout,
 		canRebuild:      settings.canRebuild,
 		expiresWhenIdle: settings.expiresWhenIdle,

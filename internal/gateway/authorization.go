@@ -16,6 +16,7 @@ import (
 
 	gatewayapi "github.com/handoffdb/handoffdb/api/gateway"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/protocol/requests"
 	"github.com/handoffdb/handoffdb/internal/security"
 )
@@ -24,6 +25,9 @@ func (c Config) authorizeUnaryCall(ctx context.Context, request any, info *grpc.
 	caller := getCaller(ctx)
 	if err := cmp.Or(authorizeCall(caller.Role, info.FullMethod, request), authorizeScope(caller, request)); err != nil {
 		return nil, c.denyCall(ctx, info.FullMethod, err)
+	}
+	if caller.IsRestricted() {
+		ctx = platform.WithPermissionBoundaries(ctx, caller.Boundaries)
 	}
 	response, err := handler(ctx, request)
 	if begun, isBegin := response.(*gatewayapi.BeginResponse); isBegin && err == nil && caller.IsRestricted() {
@@ -41,6 +45,7 @@ func (c Config) authorizeStream(service any, stream grpc.ServerStream, info *grp
 		return c.denyCall(ctx, info.FullMethod, err)
 	}
 	if caller.IsRestricted() {
+		ctx = platform.WithPermissionBoundaries(ctx, caller.Boundaries)
 		stream = restrictedStream{stream, context.WithValue(ctx, requestAuthorizerKey{}, func(request any) error {
 			if err := authorizeScope(caller, request); err != nil {
 				return c.denyCall(ctx, info.FullMethod, err)

@@ -90,6 +90,7 @@ func (c *call) sendResponse(response *api.Response) {
 	}
 	if c.client != nil {
 		c.addIDHints(response)
+		c.addWallTime(response)
 		c.worker.outbox.sendMessage(c.client, response)
 	} else if response.Error == nil {
 		message := &peerpb.PeerMessage{PartitionId: c.callerPartitionID, Body: &peerpb.PeerMessage_Response{Response: response}}

@@ -426,6 +426,9 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 	if delivery.IsUnsent || delivery.Response.GetError().GetUnexecuted() {
 		call.unexecutedCount++
 	}
+	if nodeTime := delivery.Response.GetWallTime(); nodeTime != 0 {
+		b.router.observeNodeTime(nodeTime, call.startTime)
+	}
 	if call.isTimeoutResend && delivery.Tag == call.lastTag {
 		b.router.resends.recordAnswer(call.nodeID, call.sendTime, b.router.platform.GetMonotonicTime())
 	}

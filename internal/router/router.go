@@ -103,6 +103,8 @@ type Router struct {
 	// startTimeOffset, unless it is 0, is added to the monotonic time to give the lowest start time of an ID.
 	startTimeOffset atomic.Int64
 	ownerTag        atomic.Uint32
+	// clockOffset is how far the nodes' clocks are ahead of the wall clock, or 0 while that is unknown or small.
+	clockOffset atomic.Int64
 
 	redirectCount, overloadCount atomic.Uint64
 }

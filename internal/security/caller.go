@@ -22,6 +22,8 @@ type Caller struct {
 	Name, SerialNumber string
 	// OwnerTag is 0 unless the certificate is restricted.
 	OwnerTag api.OwnerTag
+	// Boundaries holds, in ascending order, the keys at which the rights of a restricted certificate change.
+	Boundaries [][]byte
 
 	readableKeys, writableKeys keySet
 }
@@ -70,6 +72,7 @@ func parseCaller(state *tls.ConnectionState) (*Caller, error) {
 			return caller, err
 		}
 		caller.OwnerTag, caller.readableKeys, caller.writableKeys = api.NewOwnerTag(caller.Name), newKeySet(prefixes.Read), newKeySet(prefixes.Write)
+		caller.Boundaries = listBoundaries(slices.Concat(caller.readableKeys, caller.writableKeys))
 	}
 	caller.Role = role
 	return caller, nil

@@ -110,3 +110,13 @@ func (s keySet) containsRange(start, end []byte) bool {
 	found := s.findRange(start)
 	return found != nil && (len(found.end) == 0 || len(end) > 0 && bytes.Compare(end, found.end) <= 0)
 }
+
+// listBoundaries returns the distinct starts and ends of ranges in ascending order, without the ends of the key space.
+func listBoundaries(ranges []keyRange) (boundaries [][]byte) {
+	for _, bounds := range ranges {
+		boundaries = append(boundaries, bounds.start, bounds.end)
+	}
+	boundaries = slices.DeleteFunc(boundaries, func(key []byte) bool { return len(key) == 0 })
+	slices.SortFunc(boundaries, bytes.Compare)
+	return slices.CompactFunc(boundaries, bytes.Equal)
+}

@@ -59,6 +59,9 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 		refusal.OwnerTag = uint32(c.caller.OwnerTag)
 		return refusal
 	}
+	if header := request.GetStatement().GetHeader(); header != nil && c.caller.IsRestricted() {
+		header.PermissionBoundaries = c.caller.Boundaries
+	}
 	if c.caller.Role.CanAdminister() && isAudited(request) {
 		c.LeaveLoop()
 		name, body := getRequestBody(request)

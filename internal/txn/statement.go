@@ -206,7 +206,8 @@ func (m *Manager) bufferWrites(c *transaction, writes []*api.Mutation) bool {
 // its prepare record and its part of a handoff.
 func (m *Manager) acquireReadLock(c *transaction, requested lock.Lock) bool {
 	if c.GetLockBytes(requested.Mode) >= m.Settings.EscalationBytes {
-		if !m.locks.Escalate(&c.Owner, requested.Mode) {
+		boundaries := c.call.GetRequest().GetStatement().GetHeader().GetPermissionBoundaries()
+		if !m.locks.Escalate(&c.Owner, requested.Mode, c.ListBoundedCovers(requested.Mode, boundaries, m.partition.State.Partition, m.Settings.EscalationBytes/2)) {
 			return false
 		}
 		m.Metrics.Increment(metrics.LockEscalations)

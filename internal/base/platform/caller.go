@@ -14,3 +14,16 @@ func GetCaller(ctx context.Context) string {
 	caller, _ := ctx.Value(callerKey{}).(string)
 	return caller
 }
+
+type permissionBoundariesKey struct{}
+
+// WithPermissionBoundaries returns a context whose detached statements have api.TransactionHeader.PermissionBoundaries.
+func WithPermissionBoundaries(ctx context.Context, boundaries [][]byte) context.Context {
+	return context.WithValue(ctx, permissionBoundariesKey{}, boundaries)
+}
+
+// GetPermissionBoundaries returns the argument of WithPermissionBoundaries, or nil.
+func GetPermissionBoundaries(ctx context.Context) [][]byte {
+	boundaries, _ := ctx.Value(permissionBoundariesKey{}).([][]byte)
+	return boundaries
+}

@@ -77,6 +77,11 @@ func (l Lock) covers(other Lock) bool {
 	return l.ContainsKey(other.Key) && len(other.End) > 0 && bytes.Compare(other.End, l.End) <= 0
 }
 
+func (l Lock) getBytes() int {
+	const overheadBytes = 64
+	return len(l.Key) + len(l.End) + overheadBytes
+}
+
 // getEnd returns the exclusive upper bound of the locked keys.
 func (l Lock) getEnd() []byte {
 	if l.IsRange {
@@ -141,10 +146,7 @@ func (o *Owner[T]) GetLockCount() int { return o.thin.count + len(o.holds) + len
 func (o *Owner[T]) GetLockBytes(mode Mode) int { return o.byteCounts[mode] }
 
 // countLock adds held to byteCounts if sign is 1, and removes it if sign is -1.
-func (o *Owner[T]) countLock(held Lock, sign int) {
-	const overheadBytes = 64
-	o.byteCounts[held.Mode] += sign * (len(held.Key) + len(held.End) + overheadBytes)
-}
+func (o *Owner[T]) countLock(held Lock, sign int) { o.byteCounts[held.Mode] += sign * held.getBytes() }
 
 func (o *Owner[T]) addHold(e *entry[T], mode Mode) {
 	held := &hold[T]{owner: o, entry: e, mode: mode}
@@ -171,27 +173,6 @@ func (o *Owner[T]) ListLocks() iter.Seq[Lock] {
 			}
 		}
 	}
-}
-
-// GetCover returns the smallest range lock that contains all held locks of
-// exactly the given mode. IsRange is false if there are none.
-func (o *Owner[T]) GetCover(mode Mode) Lock {
-	cover := Lock{Mode: mode}
-	for held := range o.ListLocks() {
-		switch {
-		case held.Mode != mode:
-		case !cover.IsRange:
-			cover.Key, cover.End, cover.IsRange = held.Key, held.getEnd(), true
-		default:
-			if bytes.Compare(held.Key, cover.Key) < 0 {
-				cover.Key = held.Key
-			}
-			if !cover.covers(held) {
-				cover.End = held.getEnd()
-			}
-		}
-	}
-	return cover
 }
 
 // entry is a key with holders or waiters.

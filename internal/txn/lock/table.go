@@ -128,21 +128,6 @@ func (t *Table[T]) ReleaseRedundant(owner *Owner[T], isRedundant func(Lock) bool
 	})
 }
 
-// Escalate replaces all locks of owner in mode by one range lock, and reports
-// the result of acquiring that lock.
-func (t *Table[T]) Escalate(owner *Owner[T], mode Mode) bool {
-	cover := owner.GetCover(mode)
-	if !cover.IsRange {
-		return true
-	}
-	if !t.Acquire(owner, cover) {
-		return false
-	}
-	t.ReleaseRedundant(owner, func(held Lock) bool { return held.Mode == mode })
-	t.grantRange(owner, cover)
-	return true
-}
-
 // ReleaseAll drops the locks and the queued request of owner.
 func (t *Table[T]) ReleaseAll(owner *Owner[T]) {
 	t.externals = slices.DeleteFunc(t.externals, func(held externalHold[T]) bool { return held.owner == owner })

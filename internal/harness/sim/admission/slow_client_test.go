@@ -180,3 +180,29 @@ func TestLastingSlowTurnsRefuseNewCallsEarly(t *testing.T) {
 		s.Require(lateCount < len(lastPayments)/4, "%d of %d payments failed after more than %v, expected less than a quarter", lateCount, len(lastPayments), timeout/2)
 	})
 }
+
+func TestConflictsAreFairBetweenClientsWithWrongClocks(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{time.Minute, -time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+				correct, wrong := newRemoteStream(s, 1), newRemoteStream(s, 1)
+				wrong.host.ClockOffset = offset
+				wrong.startRemotePayment()
+				wrong.requireCommits(0)
+				for _, order := range [][]*remoteStream{{correct, wrong}, {wrong, correct}} {
+					holder := s.BeginWithLocks([]byte("b0"))
+					for _, stream := range order {
+						s.SleepFor(50 * time.Millisecond)
+						stream.startRemotePayment()
+					}
+					s.SleepFor(50 * time.Millisecond)
+					s.RequireSuccess("commit the oldest transaction", holder.Commit(s.NewContext()))
+					_, firstEndTime := order[0].requireCommits(s.Now)
+					_, secondEndTime := order[1].requireCommits(s.Now)
+					s.Require(firstEndTime < secondEndTime, "the earlier payment ended at %v, expected it before the later one at %v", firstEndTime, secondEndTime)
+				}
+			})
+		})
+	}
+}
