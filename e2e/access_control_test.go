@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net/http"
@@ -261,22 +262,33 @@ func TestFormatVersion3RefusesRestrictedCertificate(t *testing.T) {
 	}
 }
 
-// Expected to fail: the write must commit, since the reader has no prefix for its key.
-func TestKnownIssueEscalatedLockBlocksKeyBetweenPrefixes(t *testing.T) {
+func TestEscalatedLocksSpareKeyBetweenPrefixes(t *testing.T) {
 	c := startSecureCluster(t)
 	_, config := c.issueWalletCertificate("wallet")
+	keys, reads := [][]byte{[]byte("rate/eur")}, []*gateway.Read{{Key: []byte("rate/eur")}}
+	for index := range 2000 {
+		keys = append(keys, fmt.Appendf(nil, "m%01000d", 2*index))
+		reads = append(reads, &gateway.Read{Key: keys[len(keys)-1]})
+	}
 	reader := c.connectWithCertificate(config).Begin()
 	defer reader.Rollback()
-	keys := [][]byte{[]byte("rate/eur")}
-	for index := range 2000 {
-		keys = append(keys, fmt.Appendf(nil, "m%01000d", index))
-	}
-	_, err := reader.GetMany(c.ctx, keys[:2]...)
+	_, err := reader.GetMany(c.ctx, keys...)
 	c.requireSuccess(err)
-	c.commitRows(rows{"nina": "1"})
-	_, err = reader.GetMany(c.ctx, keys...)
+
+	service := gateway.NewGatewayClient(c.dialSecureGateway(config))
+	begun, err := service.Begin(c.ctx, &gateway.BeginRequest{Key: keys[0], TimeoutMs: uint32(time.Hour.Milliseconds())})
 	c.requireSuccess(err)
-	result := startTask(func() error { return c.store.Put(c.ctx, []byte("nina"), []byte("2")) })
+	executed, err := service.Execute(c.ctx, &gateway.ExecuteRequest{Token: begun.Token, Reads: reads})
+	c.requireSuccess(err)
+
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	c.requireSuccess(c.store.Put(ctx, []byte("nina"), []byte("1")))
+	_, err = service.Rollback(c.ctx, &gateway.RollbackRequest{Token: executed.Token})
+	c.requireSuccess(err)
+
+	// The reader has not read this key, so only an escalated lock covers it.
+	result := startTask(func() error { return c.store.Put(c.ctx, fmt.Appendf(nil, "m%01000d", 1), []byte("1")) })
 	c.requireWaiter(reader.ID(), result)
 	reader.Rollback()
 	c.requireSuccess(<-result)

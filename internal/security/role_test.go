@@ -51,11 +51,11 @@ var permissions = map[protoreflect.Name]struct {
 
 	"statement": {applications, fieldUses{
 		"statement.header.id": useTransactionID, "statement.mutations.key": useKey, "statement.mutations.value": useUnchecked,
-		"statement.keys.key": useKey, "statement.range": useRange,
+		"statement.keys.key": useKey, "statement.range": useRange, "statement.header.permission_boundaries": useUnchecked,
 	}},
 	"commit": {applications, fieldUses{
 		"commit.header.id": useTransactionID, "commit.mutations.key": useKey, "commit.mutations.value": useUnchecked,
-		"commit.conditions.key": useKey, "commit.conditions.value": useUnchecked,
+		"commit.conditions.key": useKey, "commit.conditions.value": useUnchecked, "commit.header.permission_boundaries": useUnchecked,
 	}},
 	"finish": {applications, fieldUses{
 		"finish.transaction_id": useTransactionID, "finish.outcome.key": useUnchecked,

@@ -127,12 +127,12 @@ func (m *model) releaseAll(owner *modelOwner) {
 }
 
 func (m *model) escalateLocks(owner *modelOwner, mode Mode) {
-	cover := owner.GetCover(mode)
-	if !cover.IsRange {
+	covers := owner.ListCovers(mode, nil)
+	if len(covers) == 0 {
 		return
 	}
-	if m.submitRequest(owner, cover, false); owner.request == nil && !m.table.Escalate(&owner.Owner, mode) {
-		m.Fatalf("owner %d cannot escalate to %+v, which it holds", owner.Priority, cover)
+	if m.submitRequest(owner, covers[0], false); owner.request == nil && !m.table.Escalate(&owner.Owner, mode, covers) {
+		m.Fatalf("owner %d cannot escalate to %+v, which it holds", owner.Priority, covers[0])
 	}
 }
 
