@@ -26,6 +26,14 @@ that reaches fewer than three replicas executes nothing, and `partition recover`
 The model's planted bugs are two shortcuts that looked safe. Four voters do not suffice, since the fourth's promotion commits on two. The entries
 of the leader's own term do not either, since a resent commit is answered from an earlier one.
 
+## Output that passes no gate
+
+| Path | Result |
+|---|---|
+| A read of a feed also returns pages of the loop's other partitions | **It revealed a commit on two disks.** Each page now ends at a resolved timestamp whose entries have their copies, which adds up to one poll to a feed's lag while two replicas are away. `TestFeedOmitsCommitOnTwoOfFiveDisks` fails without that |
+| A follower's read of a named snapshot | Safe, by reading. Its rows are from commits and prepares that precede the partition's named pin, and the leader's answer to that pin's request waits for the copies. A later outcome only follows from prepares that were acknowledged |
+| The steps of a snapshot's cut, which a loop answers for several partitions | They return clocks and no rows. The snapshot's reads go to the leaders |
+
 ## Growth
 
 A partition needs three copies from the addition of its fifth replica. Requiring them from the change of the policy on would make every failure stop

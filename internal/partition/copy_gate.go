@@ -18,6 +18,9 @@ import (
 type copyGate struct {
 	// copiedIndex is the last index that was found on enough replicas.
 	copiedIndex uint64
+	// copiedTimestamp is a resolved timestamp at or before copiedIndex, and pendingTimestamp that at pendingIndex.
+	copiedTimestamp, pendingTimestamp int64
+	pendingIndex                      uint64
 	// Both queues are in the order of their indexes.
 	responses []heldResponse
 	requests  []heldRequest
@@ -49,6 +52,19 @@ func (l *leader) hasEnoughCopies(index uint64) bool {
 	}
 	l.gate.copiedIndex = index
 	return true
+}
+
+// LimitToCopiedEntries implements service.Proposer. On a busy partition the applied index may never have
+// its copies, so each call also notes a timestamp for a later one.
+func (l *leader) LimitToCopiedEntries(resolvedTimestamp int64) int64 {
+	g, index := &l.gate, l.replica.getAppliedIndex()
+	if l.hasEnoughCopies(index) {
+		g.pendingIndex, g.pendingTimestamp = index, resolvedTimestamp
+	}
+	if l.hasEnoughCopies(g.pendingIndex) {
+		g.copiedTimestamp, g.pendingIndex, g.pendingTimestamp = g.pendingTimestamp, index, resolvedTimestamp
+	}
+	return min(g.copiedTimestamp, resolvedTimestamp)
 }
 
 // listAwaitedLearners returns the learners for whose promotion the commits of a resumed partition wait. Other

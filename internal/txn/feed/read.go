@@ -105,7 +105,7 @@ func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Resp
 	for index, query := range request.Queries {
 		if queried := s.Registry.findServing(query.PartitionId); queried == s || queried != nil && queried.leader.Partition.Changes.HasFeed(request.FeedId) {
 			partition := queried.leader.Partition
-			reads[index] = partition.Changes.OpenRead(request.FeedId, query, partition.GetResolvedTimestamp())
+			reads[index] = partition.Changes.OpenRead(request.FeedId, query, queried.leader.LimitToCopiedEntries(partition.GetResolvedTimestamp()))
 			result.MaxClock = max(result.MaxClock, partition.State.Clock)
 		}
 	}

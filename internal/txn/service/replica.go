@@ -18,6 +18,9 @@ type Proposer interface {
 	// ConfirmLeadership calls confirmed after a quorum has answered a message
 	// that was sent after this call.
 	ConfirmLeadership(confirmed func())
+	// LimitToCopiedEntries returns resolvedTimestamp, which is that of the applied state, or an earlier
+	// one whose commits a majority of the replicas has. It is for the response of another partition.
+	LimitToCopiedEntries(resolvedTimestamp int64) int64
 	// ScheduleBulk calls ready when byteCount bytes of bulk writes may be proposed.
 	ScheduleBulk(byteCount int, ready func())
 }

@@ -87,10 +87,11 @@ func (r *Replica) GetRandom() uint64 {
 	return r.RandomCount << 32
 }
 
-func (r *Replica) Go(job func())                      { r.Pending = append(r.Pending, job) }
-func (r *Replica) ConfirmLeadership(confirmed func()) { r.Go(confirmed) }
-func (r *Replica) ScheduleBulk(_ int, ready func())   { r.Go(ready) }
-func (r *Replica) ExpediteProposals()                 { r.ExpediteCount++ }
+func (r *Replica) Go(job func())                              { r.Pending = append(r.Pending, job) }
+func (r *Replica) ConfirmLeadership(confirmed func())         { r.Go(confirmed) }
+func (r *Replica) ScheduleBulk(_ int, ready func())           { r.Go(ready) }
+func (r *Replica) LimitToCopiedEntries(timestamp int64) int64 { return timestamp }
+func (r *Replica) ExpediteProposals()                         { r.ExpediteCount++ }
 
 func (r *Replica) IsKnownPartition(partitionID uint64) bool { return partitionID <= r.LastPartitionID }
 func (r *Replica) ListRoutes(_, _ []byte) []*api.Route      { return r.Routes }
