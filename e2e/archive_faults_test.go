@@ -117,15 +117,7 @@ func TestArchiveRestoresOnlyRecordedInstantsUnderFaults(t *testing.T) {
 	for faults := range slices.Chunk(names, faultsPerCluster) {
 		seed := random.Uint64()
 		t.Run(fmt.Sprint(faults), func(t *testing.T) {
-			t.Parallel()
-			// The short retention makes the cluster refuse the transactions of a slow clock, as an old cluster does.
-			options := localcluster.Options{SplitKeys: []string{"m"}, ServerArguments: []string{"--retention=5s"}}
-			r := &archiveRun{testCluster: startLocalCluster(t.Context(), t, 2*testTimeout, options), random: rand.New(rand.NewPCG(seed, 0)), destination: filepath.Join(t.TempDir(), "archive")}
-			r.attachToCluster()
-			target := startLocalCluster(t.Context(), t, 2*testTimeout, localcluster.Options{NodeCount: 1})
-			target.attachToCluster()
-			r.runArchiveCommand("start", r.destination, "--keep", "720h")
-			r.payAndArchive()
+			r, target := startArchiveRun(t, seed)
 			for _, name := range faults {
 				t.Logf("seed %d injects: %s", *archiveSeed, name)
 				archiveFaults[name](r)
@@ -136,6 +128,20 @@ func TestArchiveRestoresOnlyRecordedInstantsUnderFaults(t *testing.T) {
 			r.requireRecordedInstants(target)
 		})
 	}
+}
+
+// startArchiveRun marks t as parallel, and also returns a cluster for the restores.
+func startArchiveRun(t *testing.T, seed uint64) (*archiveRun, *testCluster) {
+	t.Parallel()
+	// The short retention makes the cluster refuse the transactions of a slow clock, as an old cluster does.
+	options := localcluster.Options{SplitKeys: []string{"m"}, ServerArguments: []string{"--retention=5s"}}
+	r := &archiveRun{testCluster: startLocalCluster(t.Context(), t, 2*testTimeout, options), random: rand.New(rand.NewPCG(seed, 0)), destination: filepath.Join(t.TempDir(), "archive")}
+	r.attachToCluster()
+	target := startLocalCluster(t.Context(), t, 2*testTimeout, localcluster.Options{NodeCount: 1})
+	target.attachToCluster()
+	r.runArchiveCommand("start", r.destination, "--keep", "720h")
+	r.payAndArchive()
+	return r, target
 }
 
 // pay commits on both partitions. Its additions make a mix of two histories differ from each of them.
