@@ -24,3 +24,5 @@ A base task now writes its manifest only once the shard's log has passed its pie
 **Not covered.** Damaged content, and losses in older generations, still need `backup verify`. Spans that a node of format version 4 wrote have no digest. A rollback of data partitions to before the stored progress shows only if the lost history also has commits above that progress, and only at a coordinator's start.
 
 **Check.** `TestArchiveRestoresOnlyRecordedInstantsUnderFaults` injects nine kinds of fault in a seeded order, on real processes, and restores the instant after each commit. The tasks use goroutines and real I/O, so they are not in the simulator. With the default seed it fails without the comparison of digests, without the check for a later generation, without the listing of objects, and with the raw clock in either direction. The half payment and the deletion before a damaged base copy have unit tests instead, since three nodes cannot arrange the first, and the second depends on timing.
+
+Seed 2 with eight rounds, 72 faults on 24 clusters, found nothing more. The predecessor's check and the order of a manifest have their own tests, `TestGenerationAfterRollbackDoesNotContinueLostLog` and `TestManifestFollowsLogOfItsPieces`, which fail without them.
