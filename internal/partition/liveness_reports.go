@@ -46,7 +46,7 @@ func (l *leader) handleLivenessReport(voterID uint64, report *peerpb.LivenessRep
 	l.executePlan(l.planMembership(voterID, report))
 }
 
-// switchToConnectedVoter makes voterID the leader, since it reaches the replicas that this node finds dead.
+// switchToConnectedVoter makes voterID the leader, since it reaches replicas that this node does not.
 func (l *leader) switchToConnectedVoter(voterID uint64) {
 	if !l.isServing() {
 		return

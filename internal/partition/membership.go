@@ -75,7 +75,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 	}
 	l.updateLaggingVoters()
 	plan := l.planMembership(0, nil)
-	isBusy = plan.IsPromotion() || l.requestLivenessReports(plan.AwaitsReport)
+	isBusy = plan.IsPromotion() || l.requestLivenessReports(plan.AwaitsReport || !l.replica.canReachQuorum())
 	l.executePlan(plan)
 	return isBusy || plan.AwaitsLearner || plan.NeedsSwitch || plan.Change.Kind != membership.NoChange
 }

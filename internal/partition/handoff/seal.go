@@ -44,10 +44,11 @@ func (s *Switcher) hasTargetFailed() bool {
 
 // announceSeal sends TakeOver right behind the handoff's entries, so the target makes them and its own
 // vote durable with one sync. The leader and the target are in every quorum of three or four voters. Among
-// five, a third must have the seal first, since the target's campaign makes the others refuse it.
+// five, a third must have the seal first, since the target's campaign makes the others refuse it, unless this
+// leader reaches no majority to send it to.
 func (s *Switcher) announceSeal() {
 	attempt := s.attempt
-	if attempt.isAnnounced || s.hasQuorumWithoutSeal(func(id uint64) bool { return id != attempt.targetID }) {
+	if attempt.isAnnounced || s.hasQuorumWithoutSeal(func(id uint64) bool { return id != attempt.targetID }) && s.scheduler.view.CanReachMajority(s.getDescriptor()) {
 		return
 	}
 	attempt.isAnnounced = true

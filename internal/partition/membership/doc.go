@@ -24,7 +24,7 @@
 // lets the others recover from a restart without it. That costs no availability only if they are
 // all needed either way. The leader's own view cannot show that: its link may be cut, or the other
 // voters be gone too. It therefore proposes a demotion only when a remaining voter answers a
-// heartbeat, and finds the node dead as well. If that voter instead reaches all replicas for a
+// heartbeat, and finds the node dead as well. If that voter instead reaches more replicas for a
 // second, it becomes the leader. A voter that has proved its clean stop (package cleanstop) is not demoted.
 // The metadata partition stores those proofs, so its five replicas in a cluster with three have none. It demotes a stopping voter at once.
 //

@@ -9,7 +9,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
-// linkCutTimeout is how long a voter must reach a replica that the leader finds dead before it
+// linkCutTimeout is how long a voter must reach a replica that the leader lacks before it
 // becomes the leader. It exceeds the time in which all peers notice the return of a node.
 const linkCutTimeout = time.Second
 
@@ -42,7 +42,9 @@ const (
 	LinkCut
 )
 
-// LinkMonitor finds a voter that reaches all replicas while the leader does not. The zero value is ready.
+// LinkMonitor finds a voter that reaches more replicas than the leader, among them one that the leader finds dead
+// or needs for an acknowledgement. Each such switch raises the number of reached replicas, so they come to an end.
+// The zero value is ready.
 type LinkMonitor struct {
 	// startTimes holds, by node ID, since when a voter has reported that.
 	startTimes map[uint64]time.Duration
@@ -50,9 +52,12 @@ type LinkMonitor struct {
 
 // RecordReport takes the answer of a voter to a heartbeat.
 func (m *LinkMonitor) RecordReport(partition *api.Descriptor, health Liveness, now time.Duration) LinkEvent {
-	isDead := func(id uint64) bool { return health.View[id].IsDead }
+	isHealthy := func(id uint64) bool { return health.View[id].IsHealthy() }
+	isReached := func(id uint64) bool { return !slices.Contains(health.Report.GetUnhealthyIds(), id) }
+	isNeeded := hasMatchingReplica(partition, func(id uint64) bool { return health.View[id].IsDead && isReached(id) }) ||
+		!partition.CanAcknowledge(isHealthy) && partition.CanAcknowledge(isReached)
 	switch voterID := health.ResponderID; {
-	case len(health.Report.GetUnhealthyIds()) > 0 || !hasMatchingReplica(partition, isDead):
+	case !isNeeded || partition.CountReplicas(isReached) <= partition.CountReplicas(isHealthy):
 		m.ForgetReplica(voterID)
 	case !m.IsSuspecting(voterID):
 		if m.startTimes == nil {

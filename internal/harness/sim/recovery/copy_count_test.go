@@ -107,3 +107,18 @@ func TestThirdCopyOnExhaustedDiskKeepsItsVote(t *testing.T) {
 		s.SetDisksFull(false, false, 3)
 	})
 }
+
+// Only node 2 reaches three replicas. The link is cut before, or after, the demotions of nodes 4 and 5.
+func TestThreeOfFiveServeBesideCutLinkOfLeader(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{time.Second, sim.SettleDuration} {
+		sim.RunScript(t, sim.NewFiveVoterConfig(), func(s *sim.Script) {
+			s.GetMachine(4).CrashProcess(sim.CrashKill)
+			s.GetMachine(5).CrashProcess(sim.CrashKill)
+			s.SleepFor(delay)
+			cut := s.CutLink(1, 3)
+			s.RequireMaxDuration("the put", sim.SettleDuration, func() { s.PutValue(sim.FirstKey, "paid") })
+			s.Network.RemoveFilter(cut)
+		})
+	}
+}
