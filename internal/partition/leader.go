@@ -40,6 +40,8 @@ type leader struct {
 	gate          copyGate
 
 	replicator replication.Replicator
+	// sampledIndex is the log's last one at the previous sampleCommitDelay.
+	sampledIndex uint64
 	// announcesCommit sends the commit index at once, not with the next entry.
 	announcesCommit bool
 
@@ -232,6 +234,7 @@ func (l *leader) tick() (isBusy bool) {
 		l.forceElection()
 		return true
 	}
+	l.sampleCommitDelay()
 	isBusy = l.tickReplication()
 	if l.takeover.isPending {
 		l.takeover.tickCount++

@@ -36,10 +36,10 @@ func (l *leader) GetLogBounds() replication.LogBounds {
 }
 
 func (l *leader) GetSendPolicy(nodeID uint64) replication.SendPolicy {
-	switch {
-	case !l.worker.view[nodeID].IsReachable:
+	switch peer := l.worker.view[nodeID]; {
+	case !peer.IsReachable:
 		return replication.PolicyUnreachable
-	case l.switcher.IsWithheldFrom(nodeID):
+	case l.switcher.IsWithheldFrom(nodeID), peer.IsCongested && !l.needsFollower(nodeID):
 		return replication.PolicyWithheld
 	case (l.isChangingMembership || l.manager == nil) && !l.replica.descriptor.HasVoter(nodeID):
 		// Invariant: a learner receives its promotion only once that is committed.
@@ -49,11 +49,19 @@ func (l *leader) GetSendPolicy(nodeID uint64) replication.SendPolicy {
 	return replication.PolicyOpen
 }
 
+// isCurrent reports whether nodeID can acknowledge the next entry at once.
+func (l *leader) isCurrent(nodeID uint64) bool {
+	return l.worker.view[nodeID].IsHealthy() && nodeID != l.excludedID && (nodeID == l.worker.nodeID || l.getFollower(nodeID).IsLive(l.replica.log.Commit))
+}
+
+// needsFollower reports whether a commit, a switch or a change of members may wait for nodeID.
+func (l *leader) needsFollower(nodeID uint64) bool {
+	canReplace := func(id uint64) bool { return id != nodeID && l.isCurrent(id) && !l.worker.view[id].IsDegraded }
+	return !l.isServing() || l.switcher.IsActive() || l.isChangingMembership || !l.replica.descriptor.CanAcknowledge(canReplace)
+}
+
 func (l *leader) IsAwaited(nodeID uint64) bool {
-	isCurrent := func(id uint64) bool {
-		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || l.getFollower(id).IsLive(l.replica.log.Commit))
-	}
-	return l.switcher.IsTarget(nodeID) || l.replica.descriptor.ExpectsVoteOf(nodeID) && !l.replica.descriptor.CanAcknowledge(isCurrent)
+	return l.switcher.IsTarget(nodeID) || l.replica.descriptor.ExpectsVoteOf(nodeID) && !l.replica.descriptor.CanAcknowledge(l.isCurrent)
 }
 
 func (l *leader) SendAppend(nodeID, previousIndex uint64, entries []raftlog.Entry) {

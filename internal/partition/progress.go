@@ -22,6 +22,37 @@ type progressMonitor struct {
 	lastTurnCount uint64
 	// The stall counts are in samples, so that a pause of the process is not a stall.
 	loopStallCount, logStallCount int
+	// commitDelays holds the leaders' samples since the last call of takeCommitDelays.
+	commitDelays []time.Duration
+}
+
+// sampleCommitDelay runs once per tick. It omits an idle leader, and one that a single slow follower could delay.
+func (l *leader) sampleCommitDelay() {
+	r, view := l.replica, l.worker.view
+	age, lastIndex := l.proposals.GetSubmittedAge(), r.log.GetLastIndex()
+	isIdle := age == 0 && lastIndex == l.sampledIndex
+	if l.sampledIndex = lastIndex; isIdle {
+		return
+	}
+	fastCount, roundTrip := 0, time.Duration(0)
+	for _, id := range r.descriptor.Voters {
+		if id == l.worker.nodeID || view[id].IsHealthy() && !view[id].IsDegraded && !r.lagging.Contains(id) {
+			fastCount, roundTrip = fastCount+1, max(roundTrip, view[l.worker.nodeID].Timings.GetLastingRoundTrip(id))
+		}
+	}
+	if m := &l.worker.progress; 2*(fastCount-1) > len(r.descriptor.Voters) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.commitDelays = append(m.commitDelays, max(age-roundTrip, 1))
+	}
+}
+
+// takeCommitDelays appends the samples since its previous call to delays.
+func (m *progressMonitor) takeCommitDelays(delays []time.Duration) []time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delays, m.commitDelays = append(delays, m.commitDelays...), m.commitDelays[:0]
+	return delays
 }
 
 func (m *progressMonitor) recordSubmission(now time.Duration) {
@@ -68,9 +99,11 @@ func (m *progressMonitor) takeSample(hasBacklog bool, now time.Duration) (latenc
 // SampleProgress must be called once per liveness.PingInterval.
 func (s *ReplicaStore) SampleProgress() (progress liveness.Progress) {
 	var maxAge time.Duration
+	var commitDelays []time.Duration
 	for _, w := range s.workers {
 		latency, age, stallCount := w.progress.takeSample(w.loop.GetBacklog() > 0, w.loop.ReadClock())
 		progress.LogLatency, maxAge = getLowerLatency(progress.LogLatency, latency), max(maxAge, age)
+		commitDelays = w.progress.takeCommitDelays(commitDelays)
 		progress.QueueDelay = max(progress.QueueDelay, w.loop.GetClassDelay(eventloop.ClassUrgent), w.loop.GetClassDelay(eventloop.ClassStarted))
 		progress.StallDuration = max(progress.StallDuration, time.Duration(stallCount)*liveness.PingInterval)
 	}
@@ -78,5 +111,8 @@ func (s *ReplicaStore) SampleProgress() (progress liveness.Progress) {
 	if progress.LogLatency == 0 && maxAge >= liveness.PingInterval {
 		progress.LogLatency = maxAge
 	}
+	// The median ignores a few partitions with large commits.
+	progress.CommitDelay, progress.HasLeaders = liveness.GetLowerMedian(commitDelays), s.GetLeaderCount() > 0
+	progress.ReadStallDuration = time.Duration(s.Engine.SampleReadStall()) * liveness.PingInterval
 	return progress
 }

@@ -39,6 +39,12 @@ type Progress struct {
 	StallDuration time.Duration
 	// QueueDelay is the age of the oldest message or request that a loop has not finished.
 	QueueDelay time.Duration
+	// CommitDelay is how long the entries of a typical leader have been waiting for their commit, beyond
+	// a round trip. It is 0 if no leader has proposed any.
+	CommitDelay time.Duration
+	// ReadStallDuration is the age of the oldest unfinished read of the disk.
+	ReadStallDuration time.Duration
+	HasLeaders        bool
 }
 
 // latencyWindow holds the latest samples. A node's lowest is compared with its peers'
@@ -87,8 +93,8 @@ func (w *latencyWindow) isSlow(baseline, excused time.Duration) bool {
 	return baseline > 0 && w.getLowest() > max(minSlowLatency, slowFactor*max(baseline, excused))
 }
 
-// getLowerMedian sorts latencies, and returns 0 if there are none.
-func getLowerMedian(latencies []time.Duration) time.Duration {
+// GetLowerMedian sorts latencies, and returns 0 if there are none.
+func GetLowerMedian(latencies []time.Duration) time.Duration {
 	if len(latencies) == 0 {
 		return 0
 	}
@@ -100,9 +106,11 @@ func getLowerMedian(latencies []time.Duration) time.Duration {
 type selfMonitor struct {
 	log, link latencyWindow
 	cpu       cpuMonitor
+	commits   commitMonitor
 	// scheduling holds the delays of the ticks, and queueing those of the loops' input. They
 	// lengthen the other measurements, without a fault of the disk or the network.
 	scheduling, queueing latencyWindow
+	readHold             recurrenceHold
 	degradation          string
 	recoveryTime         time.Duration
 }
@@ -121,7 +129,7 @@ func (d *Detector) GetLogLatency() time.Duration {
 
 // judgeSelf sets Self.IsStalled and Self.IsDegraded.
 func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
-	var logLatencies, linkLatencies, cpuDelays, roundTrips, minRoundTrips []time.Duration
+	var logLatencies, linkLatencies, cpuDelays, commitDelays, roundTrips, minRoundTrips []time.Duration
 	reachableCount, degradedCount := 1, 1
 	for _, peer := range d.peers {
 		if !peer.isReachable {
@@ -133,34 +141,53 @@ func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 		logLatencies = append(logLatencies, time.Duration(peer.last.GetLogLatency()))
 		linkLatencies = append(linkLatencies, time.Duration(peer.last.GetLinkLatency()))
 		cpuDelays = append(cpuDelays, time.Duration(peer.last.GetCpuDelay()))
+		commitDelays = append(commitDelays, time.Duration(peer.last.GetCommitDelay()))
 		if peer.roundTrip > 0 {
 			roundTrips, minRoundTrips = append(roundTrips, peer.roundTrip), append(minRoundTrips, peer.getUsualRoundTrip())
 		}
 	}
 	m := &d.monitor
 	m.log.addSample(progress.LogLatency, now)
+	m.commits.delays.addSample(progress.CommitDelay, now)
 	m.queueing.addSample(max(progress.QueueDelay, 1), now)
 	// The median ignores the links to a slow minority, which are the others' fault.
-	m.link.addSample(getLowerMedian(roundTrips), now)
+	m.link.addSample(GetLowerMedian(roundTrips), now)
 
 	logBaseline, linkBaseline := m.log.getBaseline(logLatencies), m.link.getBaseline(linkLatencies)
-	d.Self.IsStalled = progress.StallDuration >= min(max(minStallDuration, slowFactor*logBaseline), maxStallDuration)
+	stallTimeout := min(max(minStallDuration, slowFactor*logBaseline), maxStallDuration)
+	d.Self.IsStalled = progress.StallDuration >= stallTimeout
 	schedulingDelay, cpuBaseline := m.scheduling.getHighest(), m.cpu.delays.getBaseline(cpuDelays)
-	switch {
+	// The node's own load would slow any other leader too. That of other programs would not.
+	ownDelay, commitBaseline := max(schedulingDelay, m.queueing.getHighest()), m.commits.delays.getBaseline(commitDelays)
+	if m.cpu.deniedCount >= windowLength {
+		ownDelay = 0
+	}
+	hasSlowCommits := m.commits.judgeSample(progress.CommitDelay, commitBaseline, max(ownDelay, logBaseline))
 	// Load moves with the leaders, so only a minority may shed them. Otherwise they would circulate.
-	case m.cpu.isStarved(cpuBaseline) && 2*degradedCount < reachableCount:
-		m.recordDegradation(api.StarvedPrefix+": a second of work", time.Second+m.cpu.delays.getLowest(), time.Second+cpuBaseline, now+m.cpu.recordStarvation(now))
+	isMinority := 2*degradedCount < reachableCount
+	switch {
+	case m.cpu.isStarved(cpuBaseline) && isMinority:
+		m.recordDegradation(api.StarvedPrefix+": a second of work", time.Second+m.cpu.delays.getLowest(), time.Second+cpuBaseline, m.cpu.hold.extendHold(now))
 	case m.log.isSlow(logBaseline, schedulingDelay):
 		m.recordDegradation(api.SlowDiskPrefix+": a log write", m.log.getLowest(), logBaseline, now+recoveryDuration)
+	case progress.ReadStallDuration >= stallTimeout && isMinority:
+		m.degradation, m.recoveryTime = fmt.Sprintf("%s: a read has not ended for %v", api.SlowDiskPrefix, progress.ReadStallDuration), max(m.recoveryTime, m.readHold.extendHold(now))
 	// A link that was never faster is long, as between zones, and not slow.
 	// Nothing excuses a round trip that is longer than the timeout of a failure.
-	case m.cpu.deniedCount == 0 && m.link.isSlow(linkBaseline, max(schedulingDelay, m.queueing.getHighest(), getLowerMedian(minRoundTrips))),
+	case m.cpu.deniedCount == 0 && m.link.isSlow(linkBaseline, max(schedulingDelay, m.queueing.getHighest(), GetLowerMedian(minRoundTrips))),
 		m.link.isSlow(linkBaseline, echoTimeout/slowFactor):
+		if hasSlowCommits {
+			m.commits.startCongestion(now)
+		}
 		m.recordDegradation("network is slow: a round trip", m.link.getLowest(), linkBaseline, now+recoveryDuration)
+	case hasSlowCommits && isMinority:
+		m.commits.startCongestion(now)
+		m.recordDegradation("commits are slow: a replication", m.commits.slowDelay, commitBaseline, m.commits.hold.extendHold(now))
 	case now >= m.recoveryTime, degradedCount > 1 && 2*degradedCount > reachableCount:
 		m.degradation, m.recoveryTime = "", 0
 	}
 	d.Self.IsDegraded = m.degradation != ""
+	d.Self.IsCongested = d.Self.IsDegraded && progress.HasLeaders && now < m.commits.congestionEndTime
 }
 
 func (m *selfMonitor) recordDegradation(subject string, latency, baseline, recoveryTime time.Duration) {

@@ -180,7 +180,7 @@ func (d *Detector) sendPing(nodeID uint64, now time.Duration) {
 		Stalled: d.Self.IsStalled || d.Self.IsDiskFull(), Draining: d.Self.IsDraining, Stopping: d.Self.IsStopping, Degraded: d.Self.IsDegraded,
 		EchoDelay: int64(max(now-peer.receiveTime, 1)), MinRoundTrip: int64(peer.minRoundTrip),
 		LogLatency: int64(d.monitor.log.getHighest()), LinkLatency: int64(d.monitor.link.getHighest()),
-		CpuDelay: int64(d.monitor.cpu.delays.getHighest()),
+		CpuDelay: int64(d.monitor.cpu.delays.getHighest()), CommitDelay: int64(d.monitor.commits.delays.getHighest()), Congested: d.Self.IsCongested,
 	}
 	if !d.Self.IsStalled {
 		ping.DiskState = d.Self.DiskState
@@ -256,6 +256,7 @@ func (d *Detector) evaluatePeer(peer *peerState, now time.Duration) Peer {
 	result := Peer{
 		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable,
 		DiskState: peer.last.GetDiskState(), IsDraining: peer.last.GetDraining(), IsStopping: peer.last.GetStopping(), IsDegraded: peer.last.GetDegraded(),
+		IsCongested: peer.last.GetCongested(),
 	}
 	result.IsStalled = peer.last.GetStalled() && !result.IsDiskFull()
 	if result.IsHealthy() {

@@ -28,6 +28,13 @@
 //     median log is slow too. The node hands off its leaders, and its followers campaign after
 //     150 ms. After 5 s it counts as dead.
 //
+// Pings are few and small, so they pass a saturated or lossy link. A node therefore also compares the
+// age of its leaders' uncommitted entries, less the round trip, with that on its peers. It is degraded
+// after six slow samples, or more if others lie between them. It then also counts as congested until it has no
+// leaders: its peers withhold the appends that no quorum needs, behind which their acknowledgements wait.
+//
+// A read of the disk that takes as long as a stall degrades a node too. Its log still works, so it can hand off.
+//
 // # Starved nodes
 //
 // Every 300 ms a node reads how long its threads have run, and how long they have waited in a run

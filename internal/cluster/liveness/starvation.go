@@ -18,8 +18,6 @@ const (
 	minDeniedDivisor = 3
 	// starvedFactor is the ratio to the median CPU delay above which a node is starved.
 	starvedFactor = 2
-	// maxStarvedDuration bounds cpuMonitor.holdDuration.
-	maxStarvedDuration = 10 * time.Minute
 )
 
 // cpuMonitor measures a node's CPU delay: how long it waits for a CPU per second that it runs.
@@ -31,8 +29,7 @@ type cpuMonitor struct {
 	isIdle bool
 	// deniedCount is the number of consecutive samples in which the node lacked CPU time.
 	deniedCount int
-	// holdDuration is how long the node stays degraded after starvedTime, when it was last starved.
-	holdDuration, starvedTime time.Duration
+	hold        recurrenceHold
 }
 
 // SampleCPU precedes each Tick. It calls getUsage if a sample is due.
@@ -71,16 +68,4 @@ func (m *cpuMonitor) addSample(usage env.CPUUsage, now time.Duration) {
 // isStarved reports whether the node has lacked CPU time for a whole window, and far more than baseline.
 func (m *cpuMonitor) isStarved(baseline time.Duration) bool {
 	return baseline > 0 && m.deniedCount >= windowLength && m.delays.getLowest() > starvedFactor*baseline
-}
-
-// recordStarvation returns how long the node stays degraded. Without leaders it may need too little CPU
-// time to notice that it is still starved, so each recurrence doubles the duration.
-func (m *cpuMonitor) recordStarvation(now time.Duration) time.Duration {
-	if gap := now - m.starvedTime; m.holdDuration == 0 || gap > m.holdDuration+maxStarvedDuration {
-		m.holdDuration = recoveryDuration
-	} else if gap > m.holdDuration {
-		m.holdDuration = min(2*m.holdDuration, maxStarvedDuration)
-	}
-	m.starvedTime = now
-	return m.holdDuration
 }

@@ -80,6 +80,9 @@ type Engine interface {
 	// IsBacklogged reports whether flushes or compactions are behind, so that
 	// bulk writes should wait. It is cheap and does not block.
 	IsBacklogged() bool
+	// SampleReadStall returns for how many consecutive calls one read of a file has been in progress.
+	// It does not block, and one goroutine at a time may call it.
+	SampleReadStall() (sampleCount int)
 	// Probe reports whether Get would return without waiting for the disk, and if so the
 	// length of the value. It never waits itself, and reports false if it cannot tell.
 	Probe(key []byte) (valueBytes int, isCached bool)

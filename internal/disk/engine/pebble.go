@@ -27,6 +27,7 @@ type Pebble struct {
 	tables     *tableIndex
 	levels     *levelWatcher
 	pacer      pacer
+	reads      readMonitor
 	// slowScans tells collectGarbage that an iterator has passed many deletions in memtables.
 	slowScans   chan struct{}
 	workers     sync.WaitGroup
@@ -54,6 +55,7 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 		return nil, err
 	}
 	p := &Pebble{options: &options, levels: newLevelWatcher(), slowScans: make(chan struct{}, 1)}
+	options.fileSystem = monitoredFileSystem{options.fileSystem, &p.reads}
 	p.buffer, p.pacer = newWriteBuffer(&options), pacer{runtime.GOMAXPROCS(0), p.isUrgent}
 	disk := blobFileSystem{countingFileSystem{options.fileSystem, &p.writtenBytes}, &options}
 	p.fileSystem = &reservingFileSystem{FS: bufferedFileSystem{&pacedFileSystem{disk, p.pacer}}}

@@ -15,6 +15,19 @@ func (s *Switcher) chooseSuccessor() (nodeID uint64) {
 	return s.scheduler.chooseLeastLoaded(s.scheduler.selectBestRanked(targets))
 }
 
+// replaceLaggingTarget continues the catch-up with a voter that has acknowledged what the target has not, if
+// any. On a saturated link, one connection can be seconds behind another.
+func (s *Switcher) replaceLaggingTarget() {
+	attempt := s.attempt
+	targets := slices.DeleteFunc(slices.Clone(s.getDescriptor().Voters), func(id uint64) bool {
+		return id == attempt.targetID || !s.CanSucceed(id) || s.getFollower(id).GetMatchIndex() < attempt.probeIndex
+	})
+	if len(targets) > 0 && s.getFollower(attempt.targetID).GetMatchIndex() < attempt.probeIndex {
+		attempt.targetID = s.scheduler.chooseLeastLoaded(s.scheduler.selectBestRanked(targets))
+		s.probeTarget()
+	}
+}
+
 // chooseLeastLoaded returns the one of targets that leads the fewest of the loop's partitions, and
 // rotates among equal ones.
 func (s *Scheduler) chooseLeastLoaded(targets []uint64) (nodeID uint64) {

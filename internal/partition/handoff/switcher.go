@@ -20,6 +20,8 @@ const (
 	// maxTargetLag, plus the round trip, is the time within which the target must acknowledge the log's
 	// end, since the partition pauses for about that long.
 	maxTargetLag = 100 * time.Millisecond
+	// maxCongestedLag is the time after which a congested node prefers any target that answers to the least loaded.
+	maxCongestedLag = 500 * time.Millisecond
 )
 
 type switchPhase int
@@ -293,8 +295,13 @@ func (s *Switcher) advanceCatchUp(isTargetReady bool) {
 		s.abandonSwitch()
 	case now-attempt.phaseTime > catchUpTimeout+2*roundTrip:
 		s.abandonSwitch()
+	case !isCurrent && attempt.isEvacuation && s.scheduler.view[s.config.NodeID].IsCongested && now-attempt.probeTime > maxCongestedLag+roundTrip:
+		s.replaceLaggingTarget()
 	case !isCurrent || !isTargetReady || s.source.GetLeaderStatus().IsChangingMembership:
 	case !s.scheduler.view[s.config.NodeID].IsStalled && s.transactions.DelaysSwitch(attempt.phaseTime):
+	case s.scheduler.view[s.config.NodeID].IsCongested:
+		// The lag is that of this node's link, and already delays each commit.
+		s.startHandoff()
 	case now-attempt.probeTime > maxTargetLag+roundTrip+(now-attempt.phaseTime)/4 || s.replica.Log.GetBytesAfter(target.GetAppliedIndex()) > 2*replication.MaxFollowerLagBytes:
 		s.probeTarget()
 	default:

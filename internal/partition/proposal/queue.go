@@ -111,6 +111,14 @@ func (q *Queue) PopProposal() (command *logpb.Command, applied func(storage.Effe
 // GetUnappliedCount returns the number of proposals in the queue.
 func (q *Queue) GetUnappliedCount() int { return len(q.proposals) }
 
+// GetSubmittedAge returns the age of the oldest unapplied proposal that Raft has received, or 0.
+func (q *Queue) GetSubmittedAge() time.Duration {
+	if len(q.proposals) == len(q.unsubmitted) {
+		return 0
+	}
+	return q.batcher.loop.Now() - q.proposals[0].time
+}
+
 // GetUnsubmittedCount returns the number of proposals that Raft has yet to receive.
 func (q *Queue) GetUnsubmittedCount() int { return len(q.unsubmitted) }
 

@@ -812,6 +812,10 @@ type Ping struct {
 	MinRoundTrip int64 `protobuf:"varint,14,opt,name=min_round_trip,json=minRoundTrip,proto3" json:"min_round_trip,omitempty"`
 	// The longest that the sender has recently waited for a CPU, per second that it ran.
 	CpuDelay int64 `protobuf:"varint,440,opt,name=cpu_delay,json=cpuDelay,proto3" json:"cpu_delay,omitempty"`
+	// The highest recent time that the sender's entries have waited for their commit, beyond a round trip.
+	CommitDelay int64 `protobuf:"varint,17,opt,name=commit_delay,json=commitDelay,proto3" json:"commit_delay,omitempty"`
+	// The sender gives up its leaders, and asks for no appends that a quorum does not need.
+	Congested bool `protobuf:"varint,18,opt,name=congested,proto3" json:"congested,omitempty"`
 	// The sender's CPU, disk or links are much slower than those of its peers.
 	Degraded bool `protobuf:"varint,16,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	// The peers that the sender cannot reach, if the policy has leader regions.
@@ -972,6 +976,20 @@ func (x *Ping) GetCpuDelay() int64 {
 		return x.CpuDelay
 	}
 	return 0
+}
+
+func (x *Ping) GetCommitDelay() int64 {
+	if x != nil {
+		return x.CommitDelay
+	}
+	return 0
+}
+
+func (x *Ping) GetCongested() bool {
+	if x != nil {
+		return x.Congested
+	}
+	return false
 }
 
 func (x *Ping) GetDegraded() bool {
@@ -2216,7 +2234,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x0eunserved_terms\x18\x15 \x03(\x04R\runservedTermsJ\x04\b\x04\x10\x05\"P\n" +
 	"\x0eLivenessReport\x12#\n" +
 	"\runhealthy_ids\x18\x01 \x03(\x04R\funhealthyIds\x12\x19\n" +
-	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\x84\x06\n" +
+	"\bdead_ids\x18\x02 \x03(\x04R\adeadIds\"\xc5\x06\n" +
 	"\x04Ping\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12)\n" +
@@ -2240,7 +2258,9 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"logLatency\x12!\n" +
 	"\flink_latency\x18\r \x01(\x03R\vlinkLatency\x12$\n" +
 	"\x0emin_round_trip\x18\x0e \x01(\x03R\fminRoundTrip\x12\x1c\n" +
-	"\tcpu_delay\x18\xb8\x03 \x01(\x03R\bcpuDelay\x12\x1a\n" +
+	"\tcpu_delay\x18\xb8\x03 \x01(\x03R\bcpuDelay\x12!\n" +
+	"\fcommit_delay\x18\x11 \x01(\x03R\vcommitDelay\x12\x1c\n" +
+	"\tcongested\x18\x12 \x01(\bR\tcongested\x12\x1a\n" +
 	"\bdegraded\x18\x10 \x01(\bR\bdegraded\x12(\n" +
 	"\x0funreachable_ids\x18\xd6\x03 \x03(\x04R\x0eunreachableIds\x12\x1c\n" +
 	"\twall_time\x18\x9e\x05 \x01(\x10R\bwallTime\x12 \n" +
