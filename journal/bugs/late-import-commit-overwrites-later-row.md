@@ -6,7 +6,9 @@ Found by a model tester by reading, and reproduced in the simulator.
 
 **Cause.** A batch was one self-contained commit, which a leader executes whenever it arrives.
 
-**Fix.** An overwriting batch flushes its writes before it commits. The commit then needs a context that has held the locks since before the interruption.
+**Fix.** An overwriting batch flushes a delete of each key, and sends the values with its commit. The commit then needs a context that has held the locks since before the interruption.
+
+**First attempt.** It flushed the values. A model tester found that each full batch then spilled, so no partition could split during the import, which also took twice as long. `TestOverwritingBatchesDoNotSpill` shows that.
 
 **Cost.** One more round trip per batch of up to 512 rows, only with `--overwrite`.
 

@@ -25,6 +25,8 @@ const (
 	// A batch is one transaction, which a loop executes in about a millisecond.
 	maxBatchRows  = 512
 	maxBatchBytes = 256 << 10
+	// maxBatchKeyBytes keeps the deletes of overwriteRows below the size at which a transaction spills.
+	maxBatchKeyBytes = 64 << 10
 )
 
 // ConflictError reports a row whose key has another value.
@@ -150,8 +152,8 @@ func (l *Loader) planBatches(ctx context.Context, rows []rowfile.Row) (batches [
 		}
 		for rank := 0; len(rows) > 0 && span.ContainsKey(rows[0].Key); rank++ {
 			count := 0
-			for byteCount := 0; count < min(len(rows), maxBatchRows) && byteCount < maxBatchBytes && span.ContainsKey(rows[count].Key); count++ {
-				byteCount += len(rows[count].Key) + len(rows[count].Value)
+			for byteCount, keyBytes := 0, 0; count < min(len(rows), maxBatchRows) && byteCount < maxBatchBytes && keyBytes < maxBatchKeyBytes && span.ContainsKey(rows[count].Key); count++ {
+				byteCount, keyBytes = byteCount+len(rows[count].Key)+len(rows[count].Value), keyBytes+len(rows[count].Key)
 			}
 			batches, rows = append(batches, batch{rows[:count], rank}), rows[count:]
 		}
@@ -196,23 +198,31 @@ func (l *Loader) runTransaction(ctx context.Context, body func(*client.Txn) erro
 	}, client.WithoutRebuild())
 }
 
-func insertRows(ctx context.Context, txn *client.Txn, rows []rowfile.Row) error {
+func listOperations(rows []rowfile.Row, newOperation func(key, value []byte) client.Operation) []client.Operation {
 	operations := make([]client.Operation, len(rows))
 	for index, row := range rows {
-		operations[index] = client.Insert(row.Key, row.Value)
+		operations[index] = newOperation(row.Key, row.Value)
 	}
-	return txn.Apply(ctx, operations...)
+	return operations
+}
+
+func insertRows(ctx context.Context, txn *client.Txn, rows []rowfile.Row) error {
+	return txn.Apply(ctx, listOperations(rows, client.Insert)...)
 }
 
 // overwriteRows takes the locks before the commit is sent. A commit that arrives after an interruption
-// therefore precedes every later write of its keys, or finds its transaction aborted.
+// therefore precedes every later write of its keys, or finds its transaction aborted. Deletes take them,
+// since flushed values would spill and so delay splits.
 func overwriteRows(ctx context.Context, txn *client.Txn, rows []rowfile.Row) error {
 	for _, row := range rows {
-		if err := txn.Put(ctx, row.Key, row.Value); err != nil {
+		if err := txn.Delete(ctx, row.Key); err != nil {
 			return err
 		}
 	}
-	return txn.Flush(ctx)
+	if err := txn.Flush(ctx); err != nil {
+		return err
+	}
+	return txn.Apply(ctx, listOperations(rows, client.Put)...)
 }
 
 func insertAbsentRows(ctx context.Context, txn *client.Txn, rows []rowfile.Row) error {

@@ -1,6 +1,8 @@
 package bulk
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,5 +35,22 @@ func TestLateCommitOfInterruptedImportOverwritesNoLaterRow(t *testing.T) {
 		s.Network.RemoveFilter(stall)
 		s.SleepFor(time.Second)
 		s.RequireValue(s.Store, sim.FirstKey, "last")
+	})
+}
+
+func TestOverwritingBatchesDoNotSpill(t *testing.T) {
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
+		loader := &Loader{Database: s.Store, Router: s.Admin.GetRouter(), Overwrites: true}
+		for _, size := range []struct{ keyBytes, valueBytes int }{{10, 800}, {api.MaxKeyBytes, 1}, {400, 1}} {
+			var rows []rowfile.Row
+			for index := range maxBatchRows {
+				rows = append(rows, rowfile.Row{Key: fmt.Appendf(nil, "%0*d", size.keyBytes, index), Value: bytes.Repeat([]byte("v"), size.valueBytes)})
+			}
+			batches, err := loader.planBatches(s.NewContext(), rows)
+			s.RequireSuccess("plan the batches", err)
+			s.RequireSuccess("write a batch", loader.writeBatch(s.NewContext(), batches[0].rows))
+			s.RequireValue(s.Store, rows[0].Key, string(rows[0].Value))
+			s.Require(s.SumNodeMetric("spills") == 0, "rows of size %v have spilled", size)
+		}
 	})
 }
