@@ -1,12 +1,12 @@
 package kafkasink
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,21 +26,7 @@ const (
 
 func (c *Config) getIDPrefix() string { return fmt.Sprintf("handoffdb/%s/%s/", c.Feed.Name, c.Topic) }
 
-func (c *Config) formatID(start, end []byte) string {
-	return fmt.Sprintf("%s%x/%x", c.getIDPrefix(), start, end)
-}
-
-// getDefaultID omits a bound that is the feed's.
-func (c *Config) getDefaultID() string {
-	start, end := c.Start, c.End
-	if bytes.Equal(start, c.Feed.Start) {
-		start = nil
-	}
-	if bytes.Equal(end, c.Feed.End) {
-		end = nil
-	}
-	return c.formatID(start, end)
-}
+func (c *Config) formatID() string { return fmt.Sprintf("%s%x/%x", c.getIDPrefix(), c.Start, c.End) }
 
 // parseRange returns the keys that the sink with id copies, or nil if that has another feed or topic.
 func (c *Config) parseRange(id string) *api.Descriptor {
@@ -56,7 +42,7 @@ func (c *Config) parseRange(id string) *api.Descriptor {
 
 // selectCursor returns the latest cursor of the sink's range, or nil if no key of it has been copied.
 func (c *Config) selectCursor(cursorsByID map[string]*kgo.Record) (latest *kgo.Record, err error) {
-	own := c.parseRange(c.getDefaultID())
+	own := c.parseRange(c.formatID())
 	for id, cursor := range cursorsByID {
 		switch other := c.parseRange(id); {
 		case own.ContainsRange(other) && other.ContainsRange(own):
@@ -74,14 +60,34 @@ func (c *Config) selectCursor(cursorsByID map[string]*kgo.Record) (latest *kgo.R
 	return nil, err
 }
 
-// readCursors fences the earlier sinks with s.id, and returns the committed cursors of its feed and topic.
-func (s *Sink) readCursors(ctx context.Context) (map[string]*kgo.Record, error) {
+// isRival reports whether a sink with id has another ID than s, and copies some of the same keys.
+func (s *Sink) isRival(id string) bool {
+	other := s.config.parseRange(id)
+	return id != s.id && other != nil && s.config.parseRange(s.id).Overlaps(other.Start, other.End)
+}
+
+// fenceRival aborts the open transaction of the sink with id, and makes its later ones fail.
+func (s *Sink) fenceRival(ctx context.Context, id string) error {
+	rival, err := kgo.NewClient(append([]kgo.Opt{kgo.TransactionalID(id)}, s.config.Connection...)...)
+	if err != nil {
+		return err
+	}
+	defer rival.Close()
+	return s.callWithTimeout(ctx, func(ctx context.Context) error {
+		_, _, err := rival.ProducerID(ctx)
+		return err
+	})
+}
+
+// readCursors fences the earlier sinks with s.id. It returns the committed cursors of its feed and
+// topic, and the rivals that have ever started.
+func (s *Sink) readCursors(ctx context.Context) (committedByID map[string]*kgo.Record, rivalIDs []string, err error) {
 	marker := &kgo.Record{Key: []byte(s.id + markerSuffix), Value: []byte(rand.Text())}
 	if err := s.kafka.BeginTransaction(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := s.callWithTimeout(ctx, func(ctx context.Context) error { return s.commitWithRecord(ctx, marker) }); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s.kafka.AddConsumeTopics(s.config.CursorTopic)
 	defer s.kafka.PurgeTopicsFromConsuming(s.config.CursorTopic)
@@ -93,21 +99,23 @@ func (s *Sink) readCursors(ctx context.Context) (map[string]*kgo.Record, error) 
 			fetches = s.kafka.PollFetches(ctx)
 			return fetches.Err()
 		}); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for record := range fetches.RecordsAll() {
-			switch {
+			switch markerID, isMarker := strings.CutSuffix(string(record.Key), markerSuffix); {
 			case record.Offset >= marker.Offset:
-				return committedByID, nil
+				return committedByID, rivalIDs, nil
 			case record.Attrs.IsControl():
 				var control kmsg.ControlRecordKey
 				if err := control.ReadFrom(record.Key); err != nil {
-					return nil, fmt.Errorf("control record at offset %d: %w", record.Offset, err)
+					return nil, nil, fmt.Errorf("control record at offset %d: %w", record.Offset, err)
 				}
 				if cursor := uncommittedByProducerID[record.ProducerID]; cursor != nil && control.Type == kmsg.ControlRecordKeyTypeCommit {
 					storeCursor(committedByID, cursor)
 				}
 				delete(uncommittedByProducerID, record.ProducerID)
+			case isMarker && s.isRival(markerID) && !slices.Contains(rivalIDs, markerID):
+				rivalIDs = append(rivalIDs, markerID)
 			case s.config.parseRange(string(record.Key)) == nil:
 			case record.Attrs.IsTransactional():
 				uncommittedByProducerID[record.ProducerID] = record

@@ -64,11 +64,10 @@ type Sink struct {
 
 // Open takes over from any earlier sink with the same feed, topic and range.
 func Open(ctx context.Context, config Config) (*Sink, error) {
-	return openWithID(ctx, config, config.formatID(config.Start, config.End))
+	return openWithID(ctx, config, config.formatID())
 }
 
-// openWithID fences id, and continues under the ID that has the range's cursor, or else under the default one.
-// A sink of format version 4 takes its ID from the spelling of the range.
+// openWithID fences id, and continues under the ID that has the range's cursor, which may spell it differently.
 func openWithID(ctx context.Context, config Config, id string) (*Sink, error) {
 	kafka, err := kgo.NewClient(append([]kgo.Opt{
 		kgo.TransactionalID(id), kgo.TransactionTimeout(transactionTimeout), kgo.RecordPartitioner(kgo.ManualPartitioner()),
@@ -80,7 +79,7 @@ func openWithID(ctx context.Context, config Config, id string) (*Sink, error) {
 	}
 	s := &Sink{config: config, kafka: kafka, id: id}
 	cursor, err := s.loadCursor(ctx)
-	selectedID := config.getDefaultID()
+	selectedID := id
 	if cursor != nil {
 		selectedID, err = string(cursor.Key), s.continueFrom(cursor)
 	}
@@ -99,8 +98,20 @@ func (s *Sink) loadCursor(ctx context.Context) (*kgo.Record, error) {
 	if err := s.callWithTimeout(ctx, s.prepareTopics); err != nil {
 		return nil, err
 	}
-	cursorsByID, err := s.readCursors(ctx)
+	cursorsByID, rivalIDs, err := s.readCursors(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if cursor, err := s.config.selectCursor(cursorsByID); cursor != nil || err != nil || len(rivalIDs) == 0 {
+		return cursor, err
+	}
+	// A rival may be about to commit its first cursor. One that starts later fences s in the same way.
+	for _, id := range rivalIDs {
+		if err := s.fenceRival(ctx, id); err != nil {
+			return nil, fmt.Errorf("fence %q: %w", id, err)
+		}
+	}
+	if cursorsByID, _, err = s.readCursors(ctx); err != nil {
 		return nil, err
 	}
 	return s.config.selectCursor(cursorsByID)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kfake"
@@ -212,4 +213,36 @@ func TestTimeoutEndsWaitForSentCursor(t *testing.T) {
 	case <-f.ctx.Done():
 		t.Fatal("CopyEvents has not returned")
 	}
+}
+
+func TestOnlyOneOfTwoNewOverlappingSinksCommits(t *testing.T) {
+	for _, start := range []string{"a", "c"} {
+		t.Run(start, func(t *testing.T) {
+			f := newFixture(t)
+			first := f.openSink("")
+			f.config.Start = []byte(start)
+			require.NoError(t, f.openSink("").CopyEvents(f.ctx, newEvents("c", "@1")))
+			require.Error(t, first.CopyEvents(f.ctx, newEvents("c", "@1")))
+		})
+	}
+}
+
+func TestNewSinkHasIDOfRelease(t *testing.T) {
+	f := newFixture(t)
+	f.config.Start, f.config.End = []byte("a"), []byte("m")
+	require.Equal(t, "handoffdb/accounts/changes/61/6d", f.openSink("").id)
+}
+
+func TestSinkFindsCursorThatRivalCommitsBeforeItsFence(t *testing.T) {
+	f := newFixture(t)
+	first := f.openSink("")
+	f.broker.ControlKey(kmsg.InitProducerID.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		if *request.(*kmsg.InitProducerIDRequest).TransactionalID == first.id && first.Cursor == "" {
+			f.broker.DropControl()
+			f.broker.SleepControl(func() { assert.NoError(t, first.CopyEvents(f.ctx, newEvents("a", "@1"))) })
+		}
+		return nil, nil, false
+	})
+	f.config.Start = []byte("a")
+	f.openSink("@1")
 }
