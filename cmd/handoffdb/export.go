@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,9 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 	if j.timeout < 0 {
 		return fmt.Errorf("--timeout is %v, expected at least 0", j.timeout)
 	}
+	if path == "/dev/stdout" || path == "/dev/fd/1" {
+		path = standardStreamPath
+	}
 	var part bulk.Part
 	if command.Flags().Changed("part") {
 		part, err = bulk.ParsePart(j.part)
@@ -88,18 +92,23 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 	return printRowCount(command, "Exported", j.rowCount.Load(), startTime)
 }
 
+// descriptorPathPattern matches the links to a file that the shell has opened, perhaps for appending.
+var descriptorPathPattern = regexp.MustCompile(`^/(dev/stderr|dev/fd/\d+|proc/self/fd/\d+)$`)
+
 // writeOutput replaces a regular file atomically, also through a symbolic link, and streams to anything else.
 func writeOutput(path string, writeContent func(*os.File) error) error {
 	if path == standardStreamPath {
 		return writeContent(os.Stdout)
 	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+	if !descriptorPathPattern.MatchString(path) {
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			path = target
+		}
+		if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+			return atomicfile.WriteWith(path, 0o600, writeContent)
+		}
 	}
-	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
-		return atomicfile.WriteWith(path, 0o600, writeContent)
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}

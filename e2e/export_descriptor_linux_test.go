@@ -1,0 +1,30 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/internal/harness/testbinary"
+)
+
+func TestExportToDescriptorKeepsEarlierContentOfItsFile(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1"})
+	for _, descriptorPath := range []string{"/dev/stdout", "/dev/fd/3", "/proc/self/fd/3"} {
+		path := c.writeInputFile("all.jsonl", "earlier\n")
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		c.requireSuccess(err)
+		defer file.Close()
+		command := exec.CommandContext(c.ctx, testbinary.GetPath(t), "export", descriptorPath, "--cluster", c.Directory)
+		if command.ExtraFiles = []*os.File{file}; descriptorPath == "/dev/stdout" {
+			command.Stdout = file
+		}
+		c.requireSuccess(command.Run())
+		content, err := os.ReadFile(path)
+		c.requireSuccess(err)
+		require.Equal(t, "earlier\n"+`{"key":"alice","value":"1"}`+"\n", string(content), descriptorPath)
+	}
+}

@@ -1,0 +1,11 @@
+# `export /dev/stdout >> FILE` replaced the file
+
+Found by a model tester by reading, and confirmed on real processes.
+
+**Symptom.** The file lost its earlier content.
+
+**Cause.** `/dev/stdout` and `/dev/fd/N` are symbolic links to the redirected file, and the target of a link is replaced atomically.
+
+**Fix.** Standard output is written as for `-`, and another descriptor is appended to.
+
+**Test.** `TestExportToDescriptorKeepsEarlierContentOfItsFile` in `e2e`.
