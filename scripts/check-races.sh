@@ -25,4 +25,5 @@ tests=(
 	GatewayScansOfUnavailablePartitionDelayNoOthers GatewaysContinueOneTransactionAcrossSwitchesAndSplits LargeBatchedResultsReturnTheirMemory
 )
 go run ./cmd/handoffdb verify --duration 20s --seed 3 --feed
+go test -count 1 ./internal/admin/backup ./internal/router ./internal/txnclient ./internal/transport
 go test -count 1 -parallel 4 ./e2e -run "^Test($(IFS='|' && echo "${tests[*]}"))\$"

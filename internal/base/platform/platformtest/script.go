@@ -68,6 +68,8 @@ type Script struct {
 func NewScript(t *testing.T, routes ...*api.Route) *Script {
 	s := &Script{Platform: platform.FromContext(t.Context()), t: t, startTime: time.Now(), routes: routes}
 	t.Cleanup(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
 		if len(s.steps) > 0 {
 			t.Errorf("request %q was expected, but not sent", s.steps[0].Request)
 		}
