@@ -133,8 +133,7 @@ func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int6
 	}
 	for index := p.entryPosition; index < len(record.Writes); index++ {
 		p.logWrite(record, record.Writes[index], timestamp)
-		p.Rows.resolveIntentAtKey(record.Writes[index].Key)
-		p.Rows.writeRow(record.Writes[index], timestamp)
+		p.Rows.commitWrite(record.Writes[index], timestamp)
 		if p.isBatchFull() {
 			p.savePartialEntry(index + 1)
 		}

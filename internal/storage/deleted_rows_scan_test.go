@@ -9,6 +9,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
 
 func TestPageEndsAmongManyTombstones(t *testing.T) {
@@ -52,4 +53,23 @@ func TestPageEndsAmongManyTombstones(t *testing.T) {
 			require.GreaterOrEqual(t, pageCount, 2, "pages over %d tombstones, with isFlushed %t and isReversed %t", deletedCount, isFlushed, isReversed)
 		}
 	}
+}
+
+func TestIntentResolutionCausesNoRepeatedScan(t *testing.T) {
+	_, _, p := newTestPartition(1 << 20)
+	id := api.NewTransactionID(1, 1, 1)
+	spill := &logpb.TransactionRecord{Id: id[:]}
+	for index := range 2 * maxJournalKeyCount {
+		spill.Writes = append(spill.Writes, &api.Mutation{Key: fmt.Appendf(nil, "%06d", index), Value: []byte("1")})
+	}
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Spill{Spill: spill}})
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Commit{Commit: &logpb.TransactionRecord{Id: id[:], Timestamp: 1}}})
+	page, read := p.Rows.OpenPage(View{}, &api.RangeRead{Limit: 1}, nil)
+	read()
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_ResolveIntentBytes{ResolveIntentBytes: 1 << 30}})
+	require.False(t, p.Intents.HasUnresolved())
+	meter := p.Rows.StartMeter()
+	rows, _ := page.GetRows()
+	require.Len(t, rows, 1)
+	require.Zero(t, meter.GetBytes(), "bytes read on the loop")
 }

@@ -199,8 +199,14 @@ func newEngineSource(iterator engine.Iterator, isReversed bool, prefixLength int
 	return result
 }
 
-func (r *Rows) writeRow(write *api.Mutation, timestamp int64) {
+// commitWrite changes what reads see, unlike the resolution of an intent.
+func (r *Rows) commitWrite(write *api.Mutation, timestamp int64) {
 	r.journal.recordKey(write.Key)
+	r.resolveIntentAtKey(write.Key)
+	r.writeRow(write, timestamp)
+}
+
+func (r *Rows) writeRow(write *api.Mutation, timestamp int64) {
 	isIncrement, keepsHistory := write.Kind == api.MutationKind_MUTATION_KIND_ADD, r.history.KeepsUndoRecords()
 	var previous *api.Value
 	if isIncrement || keepsHistory {

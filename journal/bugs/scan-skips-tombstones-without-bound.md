@@ -10,8 +10,10 @@
 
 Pebble has no such limit. It pauses at a limit key, and reports each record to `SkipPoint`, so that callback overwrites the limit. This depends on Pebble comparing with the caller's slice. If a later version copies it, scans stay correct and `TestPageEndsAmongManyTombstones` fails.
 
-**Rejected.** A second background read after an overflow could overflow again without end. Keeping intent resolution out of the journal would leave the overflow by payments, and the repeated scan of a large page.
+With that alone, the slowest payment took 102, 150 and 197 ms, against 46 ms without the scans. Intent resolution, which changes no visible row, is now also kept out of the journal: 41, 45 and 89 ms.
+
+**Rejected.** A second background read after an overflow could overflow again without end. The change to the journal alone would leave the overflow by payments, and the repeated scan of a large page.
 
 **Cost.** A scan over 3 million tombstones takes about 80 round trips instead of one, until they are compacted. Each scanned record costs one more call.
 
-**Tests.** `TestPageEndsAmongManyTombstones`, and `TestIteratorThatStopsAtDeletedKeysReturnsAllRows` against a model.
+**Tests.** `TestPageEndsAmongManyTombstones`, `TestIntentResolutionCausesNoRepeatedScan`, and `TestIteratorThatStopsAtDeletedKeysReturnsAllRows` against a model.
