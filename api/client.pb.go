@@ -3536,9 +3536,11 @@ func (x *Split) GetChildId() uint64 {
 // Starts to replace the replica on from_node_id. Answered with route once the
 // move is logged; the leader then completes it.
 type MoveReplica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromNodeId    uint64                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
-	ToNodeId      uint64                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FromNodeId uint64                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
+	ToNodeId   uint64                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	// With only one of the above: a second node that gains or loses a replica in the same Resize. Needs format version 5.
+	PartnerNodeId uint64 `protobuf:"varint,3,opt,name=partner_node_id,json=partnerNodeId,proto3" json:"partner_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3583,6 +3585,13 @@ func (x *MoveReplica) GetFromNodeId() uint64 {
 func (x *MoveReplica) GetToNodeId() uint64 {
 	if x != nil {
 		return x.ToNodeId
+	}
+	return 0
+}
+
+func (x *MoveReplica) GetPartnerNodeId() uint64 {
+	if x != nil {
+		return x.PartnerNodeId
 	}
 	return 0
 }
@@ -4373,12 +4382,13 @@ const file_client_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"4\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
-	"\bchild_id\x18\x02 \x01(\x04R\achildId\"M\n" +
+	"\bchild_id\x18\x02 \x01(\x04R\achildId\"u\n" +
 	"\vMoveReplica\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\"(\n" +
+	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12&\n" +
+	"\x0fpartner_node_id\x18\x03 \x01(\x04R\rpartnerNodeId\"(\n" +
 	"\x10ListTransactions\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"4\n" +
 	"\rResolveAbsent\x12#\n" +

@@ -3463,6 +3463,11 @@ func (m *MoveReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartnerNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartnerNodeId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ToNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToNodeId))
 		i--
@@ -5399,6 +5404,9 @@ func (m *MoveReplica) SizeVT() (n int) {
 	}
 	if m.ToNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToNodeId))
+	}
+	if m.PartnerNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartnerNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13027,6 +13035,25 @@ func (m *MoveReplica) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartnerNodeId", wireType)
+			}
+			m.PartnerNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartnerNodeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21508,6 +21535,25 @@ func (m *MoveReplica) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartnerNodeId", wireType)
+			}
+			m.PartnerNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartnerNodeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

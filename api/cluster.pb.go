@@ -261,6 +261,8 @@ type Descriptor struct {
 	// The voter that replaces leaving in a joint quorum, or 0. A quorum then needs a majority
 	// of the voters without the one, and of those without the other. From format version 3 on.
 	Incoming uint64 `protobuf:"varint,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// The change between three and five replicas that is in progress, if any. From format version 5 on.
+	Resize *Resize `protobuf:"bytes,13,opt,name=resize,proto3" json:"resize,omitempty"`
 	// The time of the last unsafe recovery, at or above the clock of the log that it has continued, or 0.
 	UnsafeRecoveryClock int64 `protobuf:"varint,70,opt,name=unsafe_recovery_clock,json=unsafeRecoveryClock,proto3" json:"unsafe_recovery_clock,omitempty"`
 	// The partitions with the same start that an unsafe recovery has replaced by this one. Diverged logs
@@ -390,6 +392,13 @@ func (x *Descriptor) GetIncoming() uint64 {
 	return 0
 }
 
+func (x *Descriptor) GetResize() *Resize {
+	if x != nil {
+		return x.Resize
+	}
+	return nil
+}
+
 func (x *Descriptor) GetUnsafeRecoveryClock() int64 {
 	if x != nil {
 		return x.UnsafeRecoveryClock
@@ -425,6 +434,61 @@ func (x *Descriptor) GetLossPeriod() *LossPeriod {
 	return nil
 }
 
+// Two replicas that join or leave together, since four voters would not survive the loss of one of three zones.
+// While both are voters, a quorum needs a majority of all five, and one of the other three.
+type Resize struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds []uint64               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// Set if they leave, also after a growth has failed.
+	IsRemoval     bool `protobuf:"varint,2,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resize) Reset() {
+	*x = Resize{}
+	mi := &file_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resize) ProtoMessage() {}
+
+func (x *Resize) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resize.ProtoReflect.Descriptor instead.
+func (*Resize) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Resize) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *Resize) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
 // Bounds the timestamps of the commits that an unsafe recovery may have lost.
 type LossPeriod struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -438,7 +502,7 @@ type LossPeriod struct {
 
 func (x *LossPeriod) Reset() {
 	*x = LossPeriod{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +514,7 @@ func (x *LossPeriod) String() string {
 func (*LossPeriod) ProtoMessage() {}
 
 func (x *LossPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +527,7 @@ func (x *LossPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossPeriod.ProtoReflect.Descriptor instead.
 func (*LossPeriod) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LossPeriod) GetSurvivingClock() int64 {
@@ -492,7 +556,7 @@ type ResumedHistory struct {
 
 func (x *ResumedHistory) Reset() {
 	*x = ResumedHistory{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +568,7 @@ func (x *ResumedHistory) String() string {
 func (*ResumedHistory) ProtoMessage() {}
 
 func (x *ResumedHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +581,7 @@ func (x *ResumedHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumedHistory.ProtoReflect.Descriptor instead.
 func (*ResumedHistory) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ResumedHistory) GetNonces() []uint64 {
@@ -547,7 +611,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +623,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +636,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Route) GetPartition() *Descriptor {
@@ -614,7 +678,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +690,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +703,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeInfo) GetId() uint64 {
@@ -702,7 +766,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +778,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +791,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Membership) GetMembers() []*Member {
@@ -773,7 +837,7 @@ type ClusterPolicy struct {
 
 func (x *ClusterPolicy) Reset() {
 	*x = ClusterPolicy{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +849,7 @@ func (x *ClusterPolicy) String() string {
 func (*ClusterPolicy) ProtoMessage() {}
 
 func (x *ClusterPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +862,7 @@ func (x *ClusterPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterPolicy.ProtoReflect.Descriptor instead.
 func (*ClusterPolicy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterPolicy) GetGeneration() uint64 {
@@ -835,7 +899,7 @@ type ClusterUpgrade struct {
 
 func (x *ClusterUpgrade) Reset() {
 	*x = ClusterUpgrade{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +911,7 @@ func (x *ClusterUpgrade) String() string {
 func (*ClusterUpgrade) ProtoMessage() {}
 
 func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +924,7 @@ func (x *ClusterUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterUpgrade.ProtoReflect.Descriptor instead.
 func (*ClusterUpgrade) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterUpgrade) GetIdentity() string {
@@ -895,7 +959,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +971,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +984,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetId() uint64 {
@@ -969,7 +1033,7 @@ type FormatRange struct {
 
 func (x *FormatRange) Reset() {
 	*x = FormatRange{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1045,7 @@ func (x *FormatRange) String() string {
 func (*FormatRange) ProtoMessage() {}
 
 func (x *FormatRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1058,7 @@ func (x *FormatRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormatRange.ProtoReflect.Descriptor instead.
 func (*FormatRange) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FormatRange) GetMin() uint32 {
@@ -1027,7 +1091,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1103,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1116,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -1095,7 +1159,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1171,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1184,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeaderHint) GetPartitionId() uint64 {
@@ -1154,7 +1218,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1230,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1243,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1239,7 +1303,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1315,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1328,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1407,7 +1471,7 @@ type ReplicaProgress struct {
 
 func (x *ReplicaProgress) Reset() {
 	*x = ReplicaProgress{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1483,7 @@ func (x *ReplicaProgress) String() string {
 func (*ReplicaProgress) ProtoMessage() {}
 
 func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1496,7 @@ func (x *ReplicaProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaProgress.ProtoReflect.Descriptor instead.
 func (*ReplicaProgress) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaProgress) GetNodeId() uint64 {
@@ -1468,7 +1532,7 @@ type NodeProcess struct {
 
 func (x *NodeProcess) Reset() {
 	*x = NodeProcess{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1544,7 @@ func (x *NodeProcess) String() string {
 func (*NodeProcess) ProtoMessage() {}
 
 func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1557,7 @@ func (x *NodeProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
 func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeProcess) GetNodeId() uint64 {
@@ -1566,7 +1630,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1642,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1655,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaStatus) GetRoute() *Route {
@@ -1761,7 +1825,7 @@ type FollowerLag struct {
 
 func (x *FollowerLag) Reset() {
 	*x = FollowerLag{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1837,7 @@ func (x *FollowerLag) String() string {
 func (*FollowerLag) ProtoMessage() {}
 
 func (x *FollowerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1850,7 @@ func (x *FollowerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerLag.ProtoReflect.Descriptor instead.
 func (*FollowerLag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FollowerLag) GetNodeId() uint64 {
@@ -1826,7 +1890,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1902,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1915,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Takeover) GetAgeUs() int64 {
@@ -1903,7 +1967,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1979,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1992,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ActivitySample) GetUnixSecond() int64 {
@@ -2045,7 +2109,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2121,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2134,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetNode() *NodeInfo {
@@ -2291,7 +2355,7 @@ type RecoveryLock struct {
 
 func (x *RecoveryLock) Reset() {
 	*x = RecoveryLock{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2367,7 @@ func (x *RecoveryLock) String() string {
 func (*RecoveryLock) ProtoMessage() {}
 
 func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2380,7 @@ func (x *RecoveryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryLock.ProtoReflect.Descriptor instead.
 func (*RecoveryLock) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoveryLock) GetResumesInParallel() bool {
@@ -2351,7 +2415,7 @@ type LockRecovery struct {
 
 func (x *LockRecovery) Reset() {
 	*x = LockRecovery{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2427,7 @@ func (x *LockRecovery) String() string {
 func (*LockRecovery) ProtoMessage() {}
 
 func (x *LockRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2440,7 @@ func (x *LockRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecovery.ProtoReflect.Descriptor instead.
 func (*LockRecovery) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LockRecovery) GetRunId() uint64 {
@@ -2425,7 +2489,7 @@ type ResumePartition struct {
 
 func (x *ResumePartition) Reset() {
 	*x = ResumePartition{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2501,7 @@ func (x *ResumePartition) String() string {
 func (*ResumePartition) ProtoMessage() {}
 
 func (x *ResumePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2514,7 @@ func (x *ResumePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePartition.ProtoReflect.Descriptor instead.
 func (*ResumePartition) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ResumePartition) GetPartition() *Descriptor {
@@ -2532,7 +2596,7 @@ type AcceptLoss struct {
 
 func (x *AcceptLoss) Reset() {
 	*x = AcceptLoss{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2608,7 @@ func (x *AcceptLoss) String() string {
 func (*AcceptLoss) ProtoMessage() {}
 
 func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2621,7 @@ func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
 func (*AcceptLoss) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 // Ends the wait of the node's recovering replicas for voters that will never return.
@@ -2572,7 +2636,7 @@ type AbandonVoters struct {
 
 func (x *AbandonVoters) Reset() {
 	*x = AbandonVoters{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2648,7 @@ func (x *AbandonVoters) String() string {
 func (*AbandonVoters) ProtoMessage() {}
 
 func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2661,7 @@ func (x *AbandonVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonVoters.ProtoReflect.Descriptor instead.
 func (*AbandonVoters) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AbandonVoters) GetNodeIds() []uint64 {
@@ -2638,7 +2702,7 @@ type ListIncomplete struct {
 
 func (x *ListIncomplete) Reset() {
 	*x = ListIncomplete{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2714,7 @@ func (x *ListIncomplete) String() string {
 func (*ListIncomplete) ProtoMessage() {}
 
 func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2727,7 @@ func (x *ListIncomplete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncomplete.ProtoReflect.Descriptor instead.
 func (*ListIncomplete) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListIncomplete) GetPartitionId() uint64 {
@@ -2734,7 +2798,7 @@ type IncompleteTransactions struct {
 
 func (x *IncompleteTransactions) Reset() {
 	*x = IncompleteTransactions{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2810,7 @@ func (x *IncompleteTransactions) String() string {
 func (*IncompleteTransactions) ProtoMessage() {}
 
 func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2823,7 @@ func (x *IncompleteTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransactions.ProtoReflect.Descriptor instead.
 func (*IncompleteTransactions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IncompleteTransactions) GetTransactions() []*IncompleteTransaction {
@@ -2823,7 +2887,7 @@ type IncompleteTransaction struct {
 
 func (x *IncompleteTransaction) Reset() {
 	*x = IncompleteTransaction{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2899,7 @@ func (x *IncompleteTransaction) String() string {
 func (*IncompleteTransaction) ProtoMessage() {}
 
 func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2912,7 @@ func (x *IncompleteTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteTransaction.ProtoReflect.Descriptor instead.
 func (*IncompleteTransaction) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IncompleteTransaction) GetId() []byte {
@@ -2898,7 +2962,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\thandoffdb\x1a\n" +
-	"load.proto\x1a\x14named_snapshot.proto\"\xd6\x04\n" +
+	"load.proto\x1a\x14named_snapshot.proto\"\x81\x05\n" +
 	"\n" +
 	"Descriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2916,14 +2980,19 @@ const file_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x10changeGeneration\x12\x1f\n" +
 	"\vchange_term\x18\v \x01(\x04R\n" +
 	"changeTerm\x12\x1a\n" +
-	"\bincoming\x18\f \x01(\x04R\bincoming\x122\n" +
+	"\bincoming\x18\f \x01(\x04R\bincoming\x12)\n" +
+	"\x06resize\x18\r \x01(\v2\x11.handoffdb.ResizeR\x06resize\x122\n" +
 	"\x15unsafe_recovery_clock\x18F \x01(\x03R\x13unsafeRecoveryClock\x12!\n" +
 	"\freplaced_ids\x18G \x03(\x04R\vreplacedIds\x12\x1f\n" +
 	"\vlost_before\x18H \x01(\x03R\n" +
 	"lostBefore\x12B\n" +
 	"\x0fresumed_history\x18K \x01(\v2\x19.handoffdb.ResumedHistoryR\x0eresumedHistory\x127\n" +
 	"\vloss_period\x18\x80\x05 \x01(\v2\x15.handoffdb.LossPeriodR\n" +
-	"lossPeriod\"Z\n" +
+	"lossPeriod\"B\n" +
+	"\x06Resize\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x02 \x01(\bR\tisRemoval\"Z\n" +
 	"\n" +
 	"LossPeriod\x12'\n" +
 	"\x0fsurviving_clock\x18\x01 \x01(\x03R\x0esurvivingClock\x12#\n" +
@@ -3188,88 +3257,90 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cluster_proto_goTypes = []any{
 	(MemberState)(0),               // 0: handoffdb.MemberState
 	(ReplicaState)(0),              // 1: handoffdb.ReplicaState
 	(TakeoverKind)(0),              // 2: handoffdb.TakeoverKind
 	(DiskState)(0),                 // 3: handoffdb.DiskState
 	(*Descriptor)(nil),             // 4: handoffdb.Descriptor
-	(*LossPeriod)(nil),             // 5: handoffdb.LossPeriod
-	(*ResumedHistory)(nil),         // 6: handoffdb.ResumedHistory
-	(*Route)(nil),                  // 7: handoffdb.Route
-	(*NodeInfo)(nil),               // 8: handoffdb.NodeInfo
-	(*Membership)(nil),             // 9: handoffdb.Membership
-	(*ClusterPolicy)(nil),          // 10: handoffdb.ClusterPolicy
-	(*ClusterUpgrade)(nil),         // 11: handoffdb.ClusterUpgrade
-	(*Member)(nil),                 // 12: handoffdb.Member
-	(*FormatRange)(nil),            // 13: handoffdb.FormatRange
-	(*Routes)(nil),                 // 14: handoffdb.Routes
-	(*LeaderHint)(nil),             // 15: handoffdb.LeaderHint
-	(*LogPosition)(nil),            // 16: handoffdb.LogPosition
-	(*RecoveryReply)(nil),          // 17: handoffdb.RecoveryReply
-	(*ReplicaProgress)(nil),        // 18: handoffdb.ReplicaProgress
-	(*NodeProcess)(nil),            // 19: handoffdb.NodeProcess
-	(*ReplicaStatus)(nil),          // 20: handoffdb.ReplicaStatus
-	(*FollowerLag)(nil),            // 21: handoffdb.FollowerLag
-	(*Takeover)(nil),               // 22: handoffdb.Takeover
-	(*ActivitySample)(nil),         // 23: handoffdb.ActivitySample
-	(*NodeStatus)(nil),             // 24: handoffdb.NodeStatus
-	(*RecoveryLock)(nil),           // 25: handoffdb.RecoveryLock
-	(*LockRecovery)(nil),           // 26: handoffdb.LockRecovery
-	(*ResumePartition)(nil),        // 27: handoffdb.ResumePartition
-	(*AcceptLoss)(nil),             // 28: handoffdb.AcceptLoss
-	(*AbandonVoters)(nil),          // 29: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 30: handoffdb.ListIncomplete
-	(*IncompleteTransactions)(nil), // 31: handoffdb.IncompleteTransactions
-	(*IncompleteTransaction)(nil),  // 32: handoffdb.IncompleteTransaction
-	nil,                            // 33: handoffdb.NodeStatus.CountersEntry
-	nil,                            // 34: handoffdb.ListIncomplete.ClocksEntry
-	(*NamedSnapshot)(nil),          // 35: handoffdb.NamedSnapshot
-	(*LoopLoad)(nil),               // 36: handoffdb.LoopLoad
+	(*Resize)(nil),                 // 5: handoffdb.Resize
+	(*LossPeriod)(nil),             // 6: handoffdb.LossPeriod
+	(*ResumedHistory)(nil),         // 7: handoffdb.ResumedHistory
+	(*Route)(nil),                  // 8: handoffdb.Route
+	(*NodeInfo)(nil),               // 9: handoffdb.NodeInfo
+	(*Membership)(nil),             // 10: handoffdb.Membership
+	(*ClusterPolicy)(nil),          // 11: handoffdb.ClusterPolicy
+	(*ClusterUpgrade)(nil),         // 12: handoffdb.ClusterUpgrade
+	(*Member)(nil),                 // 13: handoffdb.Member
+	(*FormatRange)(nil),            // 14: handoffdb.FormatRange
+	(*Routes)(nil),                 // 15: handoffdb.Routes
+	(*LeaderHint)(nil),             // 16: handoffdb.LeaderHint
+	(*LogPosition)(nil),            // 17: handoffdb.LogPosition
+	(*RecoveryReply)(nil),          // 18: handoffdb.RecoveryReply
+	(*ReplicaProgress)(nil),        // 19: handoffdb.ReplicaProgress
+	(*NodeProcess)(nil),            // 20: handoffdb.NodeProcess
+	(*ReplicaStatus)(nil),          // 21: handoffdb.ReplicaStatus
+	(*FollowerLag)(nil),            // 22: handoffdb.FollowerLag
+	(*Takeover)(nil),               // 23: handoffdb.Takeover
+	(*ActivitySample)(nil),         // 24: handoffdb.ActivitySample
+	(*NodeStatus)(nil),             // 25: handoffdb.NodeStatus
+	(*RecoveryLock)(nil),           // 26: handoffdb.RecoveryLock
+	(*LockRecovery)(nil),           // 27: handoffdb.LockRecovery
+	(*ResumePartition)(nil),        // 28: handoffdb.ResumePartition
+	(*AcceptLoss)(nil),             // 29: handoffdb.AcceptLoss
+	(*AbandonVoters)(nil),          // 30: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 31: handoffdb.ListIncomplete
+	(*IncompleteTransactions)(nil), // 32: handoffdb.IncompleteTransactions
+	(*IncompleteTransaction)(nil),  // 33: handoffdb.IncompleteTransaction
+	nil,                            // 34: handoffdb.NodeStatus.CountersEntry
+	nil,                            // 35: handoffdb.ListIncomplete.ClocksEntry
+	(*NamedSnapshot)(nil),          // 36: handoffdb.NamedSnapshot
+	(*LoopLoad)(nil),               // 37: handoffdb.LoopLoad
 }
 var file_cluster_proto_depIdxs = []int32{
-	6,  // 0: handoffdb.Descriptor.resumed_history:type_name -> handoffdb.ResumedHistory
-	5,  // 1: handoffdb.Descriptor.loss_period:type_name -> handoffdb.LossPeriod
-	4,  // 2: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
-	12, // 3: handoffdb.Membership.members:type_name -> handoffdb.Member
-	11, // 4: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
-	10, // 5: handoffdb.Membership.policy:type_name -> handoffdb.ClusterPolicy
-	0,  // 6: handoffdb.Member.state:type_name -> handoffdb.MemberState
-	7,  // 7: handoffdb.Routes.routes:type_name -> handoffdb.Route
-	8,  // 8: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
-	15, // 9: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
-	16, // 10: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
-	4,  // 11: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
-	4,  // 12: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
-	19, // 13: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
-	18, // 14: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
-	7,  // 15: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
-	1,  // 16: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
-	22, // 17: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
-	17, // 18: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
-	21, // 19: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
-	35, // 20: handoffdb.ReplicaStatus.named_snapshots:type_name -> handoffdb.NamedSnapshot
-	2,  // 21: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
-	8,  // 22: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
-	20, // 23: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
-	33, // 24: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
-	13, // 25: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
-	3,  // 26: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
-	23, // 27: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
-	25, // 28: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
-	10, // 29: handoffdb.NodeStatus.policy:type_name -> handoffdb.ClusterPolicy
-	36, // 30: handoffdb.NodeStatus.loop_loads:type_name -> handoffdb.LoopLoad
-	4,  // 31: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
-	16, // 32: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
-	4,  // 33: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
-	34, // 34: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
-	32, // 35: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	5,  // 0: handoffdb.Descriptor.resize:type_name -> handoffdb.Resize
+	7,  // 1: handoffdb.Descriptor.resumed_history:type_name -> handoffdb.ResumedHistory
+	6,  // 2: handoffdb.Descriptor.loss_period:type_name -> handoffdb.LossPeriod
+	4,  // 3: handoffdb.Route.partition:type_name -> handoffdb.Descriptor
+	13, // 4: handoffdb.Membership.members:type_name -> handoffdb.Member
+	12, // 5: handoffdb.Membership.upgrade:type_name -> handoffdb.ClusterUpgrade
+	11, // 6: handoffdb.Membership.policy:type_name -> handoffdb.ClusterPolicy
+	0,  // 7: handoffdb.Member.state:type_name -> handoffdb.MemberState
+	8,  // 8: handoffdb.Routes.routes:type_name -> handoffdb.Route
+	9,  // 9: handoffdb.Routes.nodes:type_name -> handoffdb.NodeInfo
+	16, // 10: handoffdb.Routes.leaders:type_name -> handoffdb.LeaderHint
+	17, // 11: handoffdb.RecoveryReply.last:type_name -> handoffdb.LogPosition
+	4,  // 12: handoffdb.RecoveryReply.partition:type_name -> handoffdb.Descriptor
+	4,  // 13: handoffdb.RecoveryReply.pending:type_name -> handoffdb.Descriptor
+	20, // 14: handoffdb.RecoveryReply.processes:type_name -> handoffdb.NodeProcess
+	19, // 15: handoffdb.RecoveryReply.progress:type_name -> handoffdb.ReplicaProgress
+	8,  // 16: handoffdb.ReplicaStatus.route:type_name -> handoffdb.Route
+	1,  // 17: handoffdb.ReplicaStatus.state:type_name -> handoffdb.ReplicaState
+	23, // 18: handoffdb.ReplicaStatus.takeover:type_name -> handoffdb.Takeover
+	18, // 19: handoffdb.ReplicaStatus.log:type_name -> handoffdb.RecoveryReply
+	22, // 20: handoffdb.ReplicaStatus.follower_lags:type_name -> handoffdb.FollowerLag
+	36, // 21: handoffdb.ReplicaStatus.named_snapshots:type_name -> handoffdb.NamedSnapshot
+	2,  // 22: handoffdb.Takeover.kind:type_name -> handoffdb.TakeoverKind
+	9,  // 23: handoffdb.NodeStatus.node:type_name -> handoffdb.NodeInfo
+	21, // 24: handoffdb.NodeStatus.replicas:type_name -> handoffdb.ReplicaStatus
+	34, // 25: handoffdb.NodeStatus.counters:type_name -> handoffdb.NodeStatus.CountersEntry
+	14, // 26: handoffdb.NodeStatus.formats:type_name -> handoffdb.FormatRange
+	3,  // 27: handoffdb.NodeStatus.disk_state:type_name -> handoffdb.DiskState
+	24, // 28: handoffdb.NodeStatus.activity:type_name -> handoffdb.ActivitySample
+	26, // 29: handoffdb.NodeStatus.recovery_lock:type_name -> handoffdb.RecoveryLock
+	11, // 30: handoffdb.NodeStatus.policy:type_name -> handoffdb.ClusterPolicy
+	37, // 31: handoffdb.NodeStatus.loop_loads:type_name -> handoffdb.LoopLoad
+	4,  // 32: handoffdb.ResumePartition.partition:type_name -> handoffdb.Descriptor
+	17, // 33: handoffdb.ResumePartition.last:type_name -> handoffdb.LogPosition
+	4,  // 34: handoffdb.ResumePartition.children:type_name -> handoffdb.Descriptor
+	35, // 35: handoffdb.ListIncomplete.clocks:type_name -> handoffdb.ListIncomplete.ClocksEntry
+	33, // 36: handoffdb.IncompleteTransactions.transactions:type_name -> handoffdb.IncompleteTransaction
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3279,16 +3350,16 @@ func file_cluster_proto_init() {
 	}
 	file_load_proto_init()
 	file_named_snapshot_proto_init()
-	file_cluster_proto_msgTypes[13].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[16].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[26].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

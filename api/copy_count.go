@@ -5,10 +5,13 @@ package api
 
 // GetMinCopyCount returns how many replicas, learners included, must have an entry before its
 // acknowledgement. A partition with four replicas is between the two policies, and follows the lower one.
+// The learners of a Resize do not count.
 func (d *Descriptor) GetMinCopyCount() int {
 	replicaCount := len(d.GetVoters()) + len(d.GetLearners())
 	if d.GetLeaving() != 0 {
 		replicaCount--
+	} else if d.GetResize() != nil {
+		replicaCount = len(d.Voters)
 	}
 	switch {
 	case replicaCount >= MaxVoterCount:

@@ -78,11 +78,14 @@ func (d *Descriptor) HasReplica(nodeID uint64) bool {
 func (d *Descriptor) HasDemoted(nodeID uint64) bool { return slices.Contains(d.GetDemoted(), nodeID) }
 
 // IsJoint reports whether the quorum is that of both the old and the new voters of a move.
-func (d *Descriptor) IsJoint() bool { return d.GetIncoming() != 0 }
+func (d *Descriptor) IsJoint() bool { return d.GetIncoming() != 0 || d.HasJointResize() }
 
 // HasQuorum reports whether the voters that satisfy isCounted can elect a leader and commit.
 func (d *Descriptor) HasQuorum(isCounted func(nodeID uint64) bool) bool {
-	if d.IsJoint() {
+	if d.HasJointResize() && !(&Descriptor{Voters: d.ListUnresizedVoters()}).HasQuorum(isCounted) {
+		return false
+	}
+	if d.GetIncoming() != 0 {
 		return d.HasMajorityAfterRemoval(d.Incoming, isCounted) && d.HasMajorityAfterRemoval(d.Leaving, isCounted)
 	}
 	return d.HasMajorityAfterRemoval(0, isCounted)

@@ -24,7 +24,7 @@ func (r *ReplicaStatus) IsCatchingUp(nodeID uint64) bool {
 		return r.GetState() == ReplicaState_REPLICA_STATE_RECOVERING
 	}
 	// A move has one replica too many. Counting it would rarely leave a node of a large cluster ready.
-	return nodeID != partition.Leaving && (!partition.isMoveDestination(nodeID) || !partition.HasVoter(partition.Leaving))
+	return !partition.IsLeaving(nodeID) && (!partition.isMoveDestination(nodeID) || !partition.HasVoter(partition.Leaving))
 }
 
 // isMoveDestination returns false if it cannot tell nodeID from a former voter, which a descriptor of

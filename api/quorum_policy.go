@@ -2,8 +2,8 @@ package api
 
 import "slices"
 
-// ListRequiredVoters returns the voters of those of ListConfigurations that have fewer than five. A
-// recovery must ask them all, and tolerates lost data on only one.
+// ListRequiredVoters returns the voters of those of ListConfigurations that have fewer than five, and the three
+// of a joint Resize. A recovery must ask them all, and tolerates lost data on only one.
 //
 // Four voters guarantee only two copies: an entry that follows the change to four can still commit
 // on two of the former three, or on three of the former five. They are exempt while newest has
@@ -16,6 +16,8 @@ func ListRequiredVoters(newest *Descriptor, logs map[uint64]*RecoveryReply) (vot
 	for _, configuration := range ListConfigurations(newest, logs) {
 		if len(configuration.Voters) < minVoterCount {
 			voterIDs = append(voterIDs, configuration.Voters...)
+		} else if configuration.HasJointResize() {
+			voterIDs = append(voterIDs, configuration.ListUnresizedVoters()...)
 		}
 	}
 	return voterIDs

@@ -36,7 +36,7 @@ of the leader's own term do not either, since a resent commit is answered from a
 
 ## Growth
 
-A partition needs three copies from the addition of its fifth replica. Requiring them from the change of the policy on would make every failure stop
+A partition needs three copies once it has five voters, or before format version 5 from the addition of its fifth replica. Requiring them from the change of the policy on would make every failure stop
 the partitions that still have three replicas, for as long as the growth takes.
 
 ## After an unsafe recovery

@@ -11,6 +11,9 @@
 #define DURABILITY   1 /* no leader lacks a committed entry */
 #define AVAILABILITY 2 /* a recovery can omit any one of five voters, also during a demotion, and a fifth whose promotion is pending */
 
+/* RESIZING has five voters, of which a quorum needs three, and two of nodes 0 to 2. */
+#define RESIZING (64 + 31)
+
 /* get_voters is the set of voters after the entry at index, with one bit per node. */
 #if defined(SEQUENCE_GROW)
 #define LAST 4
@@ -25,6 +28,12 @@
 #elif defined(SEQUENCE_DEMOTE_AND_PROMOTE)
 #define LAST 5
 #define get_voters(index) (index < 1 -> 31 : (index < 2 -> 15 : (index < 3 -> 7 : (index < 4 -> 15 : 31))))
+#elif defined(SEQUENCE_JOINT_GROW)
+#define LAST 4
+#define get_voters(index) (index < 1 -> 7 : (index < 3 -> RESIZING : 31))
+#elif defined(SEQUENCE_JOINT_SHRINK)
+#define LAST 4
+#define get_voters(index) (index < 1 -> 31 : (index < 3 -> RESIZING : 7))
 #elif defined(SEQUENCE_MOVE)
 /* Node 5 replaces node 0. With JOINT, a quorum between the two changes needs majorities of the old and of the new voters. */
 #define NODE_COUNT 6
@@ -83,6 +92,9 @@ inline test_majority(mask, index) {
 	voters = get_voters(index);
 	present_voters = voters & (mask);
 	is_majority = 2 * count_bits(present_voters) > count_bits(voters);
+#ifndef BUG_RESIZE_WITHOUT_JOINT_QUORUM
+	is_majority = is_majority && (voters != RESIZING || count_bits(present_voters & 7) >= 2);
+#endif
 #if defined(JOINT) && defined(BUG_EITHER_MAJORITY_SUFFICES)
 	is_majority = is_majority || voters == ALL_NODES && (count_bits(present_voters & 31) >= 3 || count_bits(present_voters & 62) >= 3)
 #elif defined(JOINT)
@@ -120,6 +132,9 @@ inline evaluate_replies(replies) {
 	for (i : newest_change .. newest_last) {
 		voters = get_voters(i);
 		possible_voters = possible_voters | voters;
+#ifndef BUG_RESIZE_OMITS_ANY_VOTER
+		if :: voters == RESIZING -> required_voters = required_voters | 7 :: else fi;
+#endif
 #ifdef BUG_PENDING_CHANGE_OMITS_NOBODY
 		if :: count_bits(voters) < MIN_VOTERS_FOR_QUORUM -> required_voters = ALL_NODES :: else fi
 #else
@@ -179,7 +194,7 @@ inline check_availability() {
 		evaluate_replies(ALL_NODES & ~(1 << n | 1 << nodes));
 		/* The voters of the first and of the last possible configuration. */
 		voters = get_voters(newest_change); present_voters = get_voters(newest_last);
-		check(AVAILABILITY, is_sufficient || count_bits(voters) < 5 || count_bits(present_voters) < 4);
+		check(AVAILABILITY, is_sufficient || count_bits(voters) < 5 || count_bits(present_voters) < 4 || required_voters != 0 && (possible_voters & 64));
 		check(AVAILABILITY, is_sufficient || newest_last != newest_change + 1 || (voters | present_voters) != 31 || (voters ^ present_voters) != 1 << nodes)
 	}
 	skip

@@ -184,10 +184,12 @@ func (a *Admin) MoveReplica(ctx context.Context, partitionID, fromNodeID, toNode
 // RequestMove is MoveReplica without the check of the destination, for a caller that
 // has just checked or observed it.
 func (a *Admin) RequestMove(ctx context.Context, partitionID, fromNodeID, toNodeID uint64) (*api.Route, error) {
-	return a.callForRoute(ctx, &api.Request{
-		PartitionId: partitionID,
-		Body:        &api.Request_MoveReplica{MoveReplica: &api.MoveReplica{FromNodeId: fromNodeID, ToNodeId: toNodeID}},
-	})
+	return a.RequestReplicaChange(ctx, partitionID, &api.MoveReplica{FromNodeId: fromNodeID, ToNodeId: toNodeID})
+}
+
+// RequestReplicaChange is RequestMove for any kind of move.
+func (a *Admin) RequestReplicaChange(ctx context.Context, partitionID uint64, move *api.MoveReplica) (*api.Route, error) {
+	return a.callForRoute(ctx, &api.Request{PartitionId: partitionID, Body: &api.Request_MoveReplica{MoveReplica: move}})
 }
 
 // WaitForMove returns once the partition has no replica on fromNodeID, and a voter

@@ -31,7 +31,7 @@ func (o *Overview) CheckCaughtUp() error {
 	for _, route := range append(o.ListRoutes(), o.Metadata.Route) {
 		if name := api.FormatPartitionName(route.Partition.Id); route.LeaderId == 0 {
 			return fmt.Errorf("%s has no leader", name)
-		} else if len(route.Partition.Learners) > 0 || route.Partition.Leaving != 0 {
+		} else if len(route.Partition.Learners) > 0 || route.Partition.Leaving != 0 || route.Partition.Resize != nil {
 			return fmt.Errorf("%s is changing its voters %v", name, route.Partition.Voters)
 		}
 	}

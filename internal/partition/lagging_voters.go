@@ -9,7 +9,7 @@ import (
 // isCatchingUp reports whether this replica is a lagging voter, or a learner that is to stay.
 func (r *replica) isCatchingUp() bool {
 	self, partition := r.worker.nodeID, r.getNewestDescriptor()
-	return r.leader == nil && (r.lagging.Contains(self) || !partition.HasVoter(self) && partition.Leaving != self)
+	return r.leader == nil && (r.lagging.Contains(self) || !partition.HasVoter(self) && !partition.IsLeaving(self))
 }
 
 func (r *replica) setLaggingVoters(nodeIDs []uint64) {

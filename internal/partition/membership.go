@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"fmt"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -60,7 +62,7 @@ func (l *leader) executePlan(plan membership.Plan) {
 		l.worker.metrics.Increment(metrics.VotersDemoted)
 	}
 	if plan.Change.Kind != membership.NoChange {
-		l.proposeMembership(plan.Change, nil)
+		l.proposeMembership(l.replica.descriptor, plan.Change, nil)
 	}
 	if plan.IsEarlyPromotion {
 		l.addLaggingVoter(plan.Change.NodeID)
@@ -82,7 +84,7 @@ func (l *leader) reconcileMembership() (isBusy bool) {
 
 func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 	w, r := l.worker, l.replica
-	switch change, err := membership.PlanMove(r.descriptor, w.getMembershipPolicy(), move, !l.canChangeMembership()); {
+	switch base, change, err := l.planMove(move); {
 	case err != nil:
 		refuseCall(c, "%v", err)
 	case change.Kind == membership.NoChange:
@@ -90,13 +92,26 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 	case change.Kind == membership.AddLearner && !r.rejoin.CanAddReplica(change.NodeID):
 		refuseCall(c, "node %d is the only voter of partition %d: restart it with a --join that lists %s", w.nodeID, r.id, w.directory.GetNode(change.NodeID).GetAddress())
 	default:
-		l.proposeMembership(change, c)
+		l.proposeMembership(base, change, c)
 	}
 }
 
-// proposeMembership logs change, and answers c, if any, after it.
-func (l *leader) proposeMembership(change membership.Change, c *call) {
-	next := membership.ApplyChange(l.replica.descriptor, change, l.replica.log.Term)
+// planMove returns the first change of move, and the descriptor to which it applies.
+func (l *leader) planMove(move *api.MoveReplica) (base *api.Descriptor, change membership.Change, err error) {
+	w, partition, isBusy := l.worker, l.replica.descriptor, !l.canChangeMembership()
+	switch {
+	case move.PartnerNodeId == 0:
+		change, err = membership.PlanMove(partition, w.getMembershipPolicy(), move, isBusy)
+		return partition, change, err
+	case !w.directory.IsActive(format.JointResizes):
+		return nil, change, fmt.Errorf("partner_node_id needs format version %d", format.JointResizes)
+	}
+	return membership.PlanResize(partition, w.getMembershipPolicy(), move, isBusy)
+}
+
+// proposeMembership logs change, which applies to base, and answers c, if any, after it.
+func (l *leader) proposeMembership(base *api.Descriptor, change membership.Change, c *call) {
+	next := membership.ApplyChange(base, change, l.replica.log.Term)
 	l.isChangingMembership, l.announcesCommit = true, true
 	l.excludedID = membership.FindDepartingVoter(l.replica.descriptor, next)
 	l.proposals.AddEntry(consensus.NewChangeEntry(l.replica.descriptor, next, change.NodeID), func(storage.Effects) {

@@ -200,7 +200,7 @@ func (w *worker) splitDescriptor(partition *api.Descriptor, splits []*api.Split)
 func (w *worker) newResumedDescriptor(partition *api.Descriptor, unsafeRecoveryCount uint64) *api.Descriptor {
 	resumed, voterID := proto.CloneOf(partition), w.nodeID
 	resumed.Generation, resumed.UnsafeRecoveryClock = unsafeRecoveryCount*api.GenerationsPerUnsafeRecovery, w.runtime.GetWallTime()
-	resumed.Voters, resumed.Demoted, resumed.Incoming = []uint64{voterID}, nil, 0
+	resumed.Voters, resumed.Demoted, resumed.Incoming, resumed.Resize = []uint64{voterID}, nil, 0, nil
 	resumed.Learners = slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == voterID })
 	slices.Sort(resumed.Learners)
 	return resumed

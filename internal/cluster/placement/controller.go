@@ -159,7 +159,7 @@ func (c *controller) executeAction(ctx context.Context, action *Action, observed
 	case ActionDrain:
 		err = c.cluster.Drain(ctx, action.FromID)
 	case ActionAddReplica, ActionMoveReplica, ActionRemoveReplica:
-		_, err = c.cluster.RequestMove(ctx, action.PartitionID, action.FromID, action.ToID)
+		_, err = c.cluster.RequestReplicaChange(ctx, action.PartitionID, &api.MoveReplica{FromNodeId: action.FromID, ToNodeId: action.ToID, PartnerNodeId: action.PartnerID})
 	case ActionTransferLeader:
 		_, err = c.cluster.TransferLeader(ctx, action.PartitionID, action.ToID)
 	case ActionSplit:

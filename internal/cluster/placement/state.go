@@ -145,7 +145,9 @@ type Partition struct {
 	HasFailedSplit, HasFailedLoadSplit bool
 }
 
-func (p *Partition) hasCaughtUp() bool { return len(p.Learners) == 0 && len(p.LaggingVoters) == 0 }
+func (p *Partition) hasCaughtUp() bool {
+	return len(p.Learners) == 0 && len(p.LaggingVoters) == 0 && p.Resize == nil
+}
 
 func (p *Partition) isCatchingUp(nodeID uint64) bool {
 	return !p.HasVoter(nodeID) || slices.Contains(p.LaggingVoters, nodeID)
@@ -157,9 +159,9 @@ type ActionKind string
 // The kinds of action, with the fields that each uses.
 const (
 	ActionDrain          ActionKind = "drain"           // FromID
-	ActionAddReplica     ActionKind = "add_replica"     // PartitionID, ToID
+	ActionAddReplica     ActionKind = "add_replica"     // PartitionID, ToID, and PartnerID
 	ActionMoveReplica    ActionKind = "move_replica"    // PartitionID, FromID, ToID
-	ActionRemoveReplica  ActionKind = "remove_replica"  // PartitionID, FromID
+	ActionRemoveReplica  ActionKind = "remove_replica"  // PartitionID, FromID, and PartnerID
 	ActionTransferLeader ActionKind = "transfer_leader" // PartitionID, FromID, ToID
 	ActionSplit          ActionKind = "split"           // PartitionID, its leader FromID, and LoadSplit
 	ActionRemoveNode     ActionKind = "remove_node"     // FromID
@@ -174,6 +176,8 @@ type Action struct {
 	Kind                      ActionKind
 	PartitionID, FromID, ToID uint64
 	FormatVersion             uint32
+	// PartnerID is the second node of an api.Resize, or 0.
+	PartnerID uint64
 	// IsBalancing marks an action that waits until its cause has lasted for BalanceAfter.
 	IsBalancing bool
 	// LoadSplit is nil for a split by size.
@@ -195,7 +199,8 @@ type LoadSplit struct {
 func (a Action) LogValue() slog.Value {
 	attributes := []slog.Attr{slog.String("kind", string(a.Kind))}
 	for _, field := range []slog.Attr{
-		slog.Uint64("partition", a.PartitionID), slog.Uint64("from", a.FromID), slog.Uint64("to", a.ToID), slog.Uint64("version", uint64(a.FormatVersion)),
+		slog.Uint64("partition", a.PartitionID), slog.Uint64("from", a.FromID), slog.Uint64("to", a.ToID), slog.Uint64("partner", a.PartnerID),
+		slog.Uint64("version", uint64(a.FormatVersion)),
 	} {
 		if field.Value.Uint64() != 0 {
 			attributes = append(attributes, field)

@@ -41,7 +41,7 @@ func (s *sender) observeRequest(request *api.Request) {
 
 // checkCopyCount requires that a majority of the partition's replicas has synced the record that response
 // acknowledges. Growth from three replicas to five, and from fewer to three, needs the new majority once
-// the last replica is added. After an unsafe recovery, the remaining replicas may be fewer.
+// the last replica is added, or in a resize votes. After an unsafe recovery, the remaining replicas may be fewer.
 func (s *sender) checkCopyCount(response *api.Response) {
 	key, p := s.awaitedRecords[response.Id], s.process
 	delete(s.awaitedRecords, response.Id)
@@ -53,7 +53,9 @@ func (s *sender) checkCopyCount(response *api.Response) {
 	if partition == nil || partition.GetUnsafeRecoveryCount() > 0 && len(partition.Demoted) == 0 && len(partition.Learners) > 0 {
 		return
 	}
-	replicaIDs := slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool { return id == partition.Leaving })
+	replicaIDs := slices.DeleteFunc(partition.ListReplicas(), func(id uint64) bool {
+		return id == partition.Leaving || partition.IsResized(id) && !partition.HasVoter(id)
+	})
 	var holderIDs []uint64
 	for _, m := range p.Machines {
 		if m.syncedIndexes[key.partitionID] >= index {

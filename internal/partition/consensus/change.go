@@ -17,7 +17,7 @@ type Change struct {
 }
 
 // NewChangeEntry returns the entry that replaces current by next. Their members may differ only in
-// the role of nodeID. If current is joint, next must demote its leaving voter.
+// the role of nodeID, or of the two nodes of an api.Resize. If current is joint, next must have only the voters that stay.
 func NewChangeEntry(current, next *api.Descriptor, nodeID uint64) raftlog.Entry {
 	change := &pb.ConfChangeV2{Context: api.MustMarshal(next)}
 	addStep := func(kind pb.ConfChangeType, nodeID uint64) {
@@ -26,6 +26,15 @@ func NewChangeEntry(current, next *api.Descriptor, nodeID uint64) raftlog.Entry 
 	switch {
 	case current.IsJoint():
 		// Raft leaves a joint configuration on an empty change.
+	case next.HasJointResize():
+		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+		for _, id := range next.Resize.NodeIds {
+			if next.Resize.IsRemoval {
+				addStep(pb.ConfChangeAddLearnerNode, id)
+			} else {
+				addStep(pb.ConfChangeAddNode, id)
+			}
+		}
 	case next.IsJoint():
 		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
 		addStep(pb.ConfChangeAddNode, nodeID)
@@ -110,7 +119,12 @@ func newConfState(partition *api.Descriptor) *pb.ConfState {
 		return slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return id == excludedID })
 	}
 	state := &pb.ConfState{Voters: slices.Clone(partition.Voters), Learners: slices.Clone(partition.Learners)}
-	if partition.IsJoint() {
+	switch {
+	case partition.HasJointResize() && partition.Resize.IsRemoval:
+		state.Voters, state.VotersOutgoing, state.LearnersNext = partition.ListUnresizedVoters(), state.Voters, slices.Clone(partition.Resize.NodeIds)
+	case partition.HasJointResize():
+		state.VotersOutgoing = partition.ListUnresizedVoters()
+	case partition.IsJoint():
 		state.Voters, state.VotersOutgoing = listVotersWithout(partition.Leaving), listVotersWithout(partition.Incoming)
 		state.LearnersNext = []uint64{partition.Leaving}
 	}

@@ -25,7 +25,7 @@ func (s *Switcher) listPreferredReplicas(nodeID uint64) (preferredIDs []uint64) 
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool {
-		return !view[id].AttractsLeaders || view[id].LeaderRank >= view[nodeID].LeaderRank || id == partition.Leaving
+		return !view[id].AttractsLeaders || view[id].LeaderRank >= view[nodeID].LeaderRank || partition.IsLeaving(id)
 	})
 }
 

@@ -50,12 +50,12 @@ func (s *Switcher) CanSucceed(nodeID uint64) bool {
 		return s.isAvailableVoter(nodeID)
 	}
 	isBetter := func(id uint64) bool { return s.isAvailableVoter(id) && !view[id].IsDegraded }
-	mustLeave := !view[self].AcceptsLeaders() || self == s.getDescriptor().Leaving
+	mustLeave := !view[self].AcceptsLeaders() || s.getDescriptor().IsLeaving(self)
 	return mustLeave && s.isAvailableVoter(nodeID) && !slices.ContainsFunc(s.getDescriptor().Voters, isBetter)
 }
 
 func (s *Switcher) isAvailableVoter(nodeID uint64) bool {
 	partition := s.getDescriptor()
-	isLeaving := nodeID == partition.Leaving && len(partition.Voters) > 2
+	isLeaving := partition.IsLeaving(nodeID) && len(partition.Voters) > 2
 	return nodeID != s.config.NodeID && partition.HasVoter(nodeID) && !isLeaving && !s.replica.LaggingVoters.Contains(nodeID) && s.scheduler.view[nodeID].AcceptsLeaders()
 }

@@ -33,6 +33,10 @@ const (
 	EnterJointQuorum
 	// LeaveJointQuorum demotes the source of that move.
 	LeaveJointQuorum
+	// EnterJointResize makes both nodes of an api.Resize voters of a joint quorum. Its NodeID is 0.
+	EnterJointResize
+	// LeaveJointResize ends that quorum, and with a removal makes them learners. Its NodeID is 0.
+	LeaveJointResize
 )
 
 // Change is a change of one member.
@@ -63,6 +67,9 @@ func ApplyChange(partition *api.Descriptor, change Change, term uint64) *api.Des
 		next.Voters, next.Incoming = addSorted(next.Voters, change.NodeID), change.NodeID
 	case DemoteVoter, LeaveJointQuorum:
 		next.Learners, next.Demoted = addSorted(next.Learners, change.NodeID), append(next.Demoted, change.NodeID)
+	}
+	if next.Resize != nil {
+		advanceResize(next, change.Kind)
 	}
 	return next
 }

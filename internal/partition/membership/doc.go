@@ -16,7 +16,10 @@
 // three voters are a quorum, and so are the two that the move does not touch. It ends with the
 // demotion of the source, which is promoted again if only two voters remain.
 //
-// Invariant: the only change of a joint descriptor's members is the demotion of the source.
+// Four voters in three zones have that problem too, so two replicas join or leave together (api.Resize). Both
+// catch up as learners, and vote first in a joint configuration of the three and the five. A removal takes these steps backward.
+//
+// Invariant: the only change of a joint descriptor's members is the demotion of those that leave.
 //
 // # Absent voters
 //

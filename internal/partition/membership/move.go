@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -14,6 +15,9 @@ func PlanMove(partition *api.Descriptor, policy Policy, move *api.MoveReplica, i
 	case from == to:
 		err = fmt.Errorf("the source and destination of the move are both node %d", from)
 	case (to == 0 || partition.HasReplica(to)) && (partition.Leaving == from || !partition.HasReplica(from)):
+	case !isBusy && partition.IsResized(from) && slices.Contains(partition.Learners, from):
+		// The learner cannot catch up or its node is leaving, so the growth ends.
+		change = Change{Kind: RemoveReplica, NodeID: from}
 	case from == 0 && len(partition.ListReplicas()) >= policy.MaxVoterCount:
 		err = fmt.Errorf("partition %d already has %d replicas", partition.Id, len(partition.ListReplicas()))
 	case from != 0 && !partition.HasReplica(from):
@@ -22,7 +26,7 @@ func PlanMove(partition *api.Descriptor, policy Policy, move *api.MoveReplica, i
 		err = fmt.Errorf("partition %d moves a voter only once it has %d replicas; add nodes first", partition.Id, api.ReplicaCount)
 	case to == 0 && len(partition.ListReplicas()) <= api.ReplicaCount:
 		err = fmt.Errorf("partition %d must keep %d replicas, so the move needs a destination", partition.Id, api.ReplicaCount)
-	case isBusy || partition.IsJoint():
+	case isBusy || partition.IsJoint() || partition.Resize != nil:
 		err = fmt.Errorf("partition %d is changing its leader, range or replicas", partition.Id)
 	case partition.Leaving == to:
 		// This starts a removal, reverses a move, or lets another replica leave instead.

@@ -84,7 +84,7 @@ func IsStable(partition *api.Descriptor, view liveness.View) bool {
 		peer := view[id]
 		return peer.IsDead || peer.IsDiskExhausted() || peer.IsStopping && partition.Id == api.MetadataPartitionID
 	}
-	return len(partition.Learners) == 0 && partition.Leaving == 0 && !slices.ContainsFunc(partition.Voters, hasFailed)
+	return len(partition.Learners) == 0 && partition.Leaving == 0 && partition.Resize == nil && !slices.ContainsFunc(partition.Voters, hasFailed)
 }
 
 // PlanChange returns the next step toward healthy voters and a completed move. The answer of a
@@ -95,6 +95,8 @@ func PlanChange(partition *api.Descriptor, policy Policy, progress Progress, hea
 	case !partition.HasVoter(progress.LeaderID):
 		// The leader has applied its own demotion. A load of rows can delay the end of its role by some turns.
 		return Plan{}
+	case partition.Resize != nil:
+		return p.planResize()
 	case health.ResponderID == 0:
 		return p.planTick()
 	case partition.HasVoter(health.ResponderID):

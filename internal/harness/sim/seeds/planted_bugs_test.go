@@ -63,6 +63,7 @@ var plantedScenarios = []struct {
 	{"TestSupersededLearnerSeeds", runSupersededLearnerSeed, plantedPromotionBugs},
 	{"TestForgottenAcknowledgementSeeds", runForgottenAcknowledgementSeed, plantedRecoveryCountBugs},
 	{"TestDemotedVotersSeeds", runDemotedVotersSeed, plantedCopyCountBugs},
+	{"TestJointResizeSeeds", runJointResizeSeed, plantedResizeBugs},
 	{"TestSilentClientSeeds", runSilentClientSeed, plantedSilentClientBugs},
 	{"TestSlowClientSeeds", runSlowClientSeed, plantedSlowClientBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},

@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/placement"
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+)
+
+func newThreeZoneConfig(replicaCount uint32) sim.ClusterConfig {
+	config := sim.NewFiveVoterConfig()
+	config.Policy, config.Zones = &api.ClusterPolicy{ReplicaCount: replicaCount}, map[uint64]string{1: "east", 2: "north", 3: "west", 4: "east", 5: "west"}
+	return config
+}
+
+func changeReplicaCount(s *sim.Script, replicaCount int) {
+	_, err := s.Admin.UpdatePolicy(s.NewContext(), func(policy *api.ClusterPolicy) { policy.ReplicaCount = uint32(replicaCount) })
+	s.RequireSuccess("update the policy", err)
+	s.ReplicaCount = replicaCount
+	s.StartControllers(placement.DefaultSettings())
+}
+
+// A zone loses its links once the replicas of both partitions have logged entryCount changes of members. The other zones
+// must serve at once. Node 2 then restarts, perhaps with an old or empty disk.
+func TestPartitionsSurviveZoneLossAtEachStepOfResize(t *testing.T) {
+	t.Parallel()
+	const maxEntryCount = 30
+	for _, counts := range [][2]int{{3, 5}, {5, 3}} {
+		for entryCount := 1; entryCount <= maxEntryCount; entryCount++ {
+			t.Run(fmt.Sprintf("from %d to %d, entry %d", counts[0], counts[1], entryCount), func(t *testing.T) {
+				sim.RunScriptSeeds(t, newThreeZoneConfig(uint32(counts[0])), 2, func(s *sim.Script) {
+					oldDisk, lostIDs := s.CopyDisk(2), sim.DrawElement(s.Scheduler, []uint64{1, 4}, []uint64{3, 5})
+					s.PutValue([]byte("b"), "before the change")
+					isLost := func() bool { return s.StepCounts[sim.StepConfigurationEntry] >= uint64(entryCount) }
+					cut := s.Network.AddFilter(false, func(p *sim.Packet) bool { return isLost() && slices.ContainsFunc(lostIDs, p.InvolvesEndpoint) })
+					changeReplicaCount(s, counts[1])
+					s.SleepFor(5 * time.Second)
+					s.Require(isLost(), "the change has logged %d entries, expected %d", s.StepCounts[sim.StepConfigurationEntry], entryCount)
+					s.RequireWritable(sim.FirstKey)
+					s.RequireWritable(sim.SecondKey)
+					s.SleepFor(sim.SettleDuration)
+					s.GetMachine(2).RestartFrom(sim.DrawElement(s.Scheduler, s.CopyDisk(2), oldDisk, sim.NewDiskImage()))
+					s.SleepFor(sim.FailoverTimeout)
+					s.Network.RemoveFilter(cut)
+					s.RequireValue(s.Store, []byte("b"), "before the change")
+					s.WaitUntilHealthy()
+				})
+			})
+		}
+	}
+}
+
+// Three replicas acknowledge on two, so the copies for the two learners must not be needed.
+func TestGrowingPartitionSurvivesFailureBeforeLearnersCatchUp(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, newThreeZoneConfig(api.ReplicaCount), func(s *sim.Script) {
+		cut := s.Network.AddFilter(false, func(p *sim.Packet) bool { return sim.ClassifyMessage(p.Message) == sim.StepSnapshotOffer })
+		changeReplicaCount(s, api.MaxVoterCount)
+		s.SleepFor(3 * time.Second)
+		partition := s.LocatePartition(1).Partition
+		s.Require(len(partition.Learners) == 2, "the descriptor is %v, expected two learners", partition)
+		s.GetMachine(2).CrashProcess(sim.CrashKill)
+		s.RequireWritable(sim.FirstKey)
+		s.WaitForVoterCount(1, 2)
+		s.Network.RemoveFilter(cut)
+		s.GetMachine(2).StartProcess()
+		s.WaitUntilHealthy()
+	})
+}
