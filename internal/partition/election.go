@@ -111,8 +111,9 @@ func (r *replica) shouldIgnoreLeader(message consensus.Message) bool {
 	if message.GetKind() == consensus.KindAppend && r.findBlockingAncestor() != nil {
 		return true
 	}
-	// A learner counts in no quorum, so it can save its remaining disk space.
-	return message.HasEntries() && !r.isVoter() && !r.lagging.Contains(w.nodeID) && w.runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED
+	// A learner counts in no quorum, so it can save its remaining disk space. It may learn of its promotion only by gossip.
+	return message.HasEntries() && !r.isVoter() && !r.lagging.Contains(w.nodeID) && w.runtime.GetDiskState() == api.DiskState_DISK_STATE_EXHAUSTED &&
+		!r.getNewestDescriptor().HasVoter(w.nodeID)
 }
 
 // campaignIfAsked starts the election of a planned switch once the whole handoff

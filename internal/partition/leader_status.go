@@ -30,13 +30,14 @@ func (l *leader) recordTakeover(hasHandoff bool) {
 func (l *leader) describeCommitBlocker() string {
 	replicaIDs := l.replica.descriptor.ListReplicas()
 	absentIDs := slices.DeleteFunc(slices.Clone(replicaIDs), func(id uint64) bool {
-		return l.worker.view[id].IsHealthy() && id != l.excludedID && (id == l.worker.nodeID || !l.getFollower(id).IsRecovering())
+		dropsEntries := l.worker.view[id].IsDiskExhausted() && !l.replica.descriptor.HasVoter(id)
+		return l.worker.view[id].IsHealthy() && !dropsEntries && id != l.excludedID && (id == l.worker.nodeID || !l.getFollower(id).IsRecovering())
 	})
 	if l.replica.descriptor.CanAcknowledge(func(id uint64) bool { return !slices.Contains(absentIDs, id) }) {
 		return ""
 	}
 	slices.Sort(absentIDs)
-	return fmt.Sprintf("node %d cannot commit: of replicas %v, %v are unreachable, stalled, recovering or leaving", l.worker.nodeID, replicaIDs, absentIDs)
+	return fmt.Sprintf("node %d cannot commit: of replicas %v, %v are unreachable, stalled, out of disk space, recovering or leaving", l.worker.nodeID, replicaIDs, absentIDs)
 }
 
 // describeWriteRefusal returns why a serving leader refuses writes, or "".

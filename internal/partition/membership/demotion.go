@@ -54,5 +54,5 @@ func (p *planner) mustSpareDisk(voterID uint64) bool {
 	blocksDemotion := func(id uint64) bool {
 		return id != voterID && id != p.progress.LeaderID && p.getFollower(id).IsFarBehind
 	}
-	return p.view[voterID].IsDiskExhausted() && !p.progress.HasDiskShortage && !slices.ContainsFunc(p.partition.Voters, blocksDemotion)
+	return p.view[voterID].IsDiskExhausted() && !p.progress.HasDiskShortage && !p.needsCopyOn(voterID) && !slices.ContainsFunc(p.partition.Voters, blocksDemotion)
 }

@@ -27,7 +27,18 @@ func (p *planner) planPromotion(learnerIDs ...uint64) (plan Plan) {
 func (p *planner) isPromotable(learnerID uint64) bool {
 	partition, peer := p.partition, p.view[learnerID]
 	isNeeded := learnerID != partition.Leaving || len(partition.Voters) == minVoterCount && partition.HasDemoted(learnerID)
-	return isNeeded && peer.IsHealthy() && !peer.IsDiskExhausted() && !p.isDemotedAtStop(learnerID)
+	canStoreEntries := !peer.IsDiskExhausted() || p.needsCopyOn(learnerID) && !p.getFollower(learnerID).IsFarBehind
+	return isNeeded && peer.IsHealthy() && canStoreEntries && !p.isDemotedAtStop(learnerID)
+}
+
+// needsCopyOn reports whether the voters can commit, but nothing is acknowledged without the exhausted
+// replica on nodeID. As a learner it would drop the entries, and so block the deletes that free its disk.
+func (p *planner) needsCopyOn(nodeID uint64) bool {
+	partition, isHealthy := p.partition, func(id uint64) bool { return p.view[id].IsHealthy() }
+	copyCount := partition.CountReplicas(func(id uint64) bool {
+		return id != nodeID && isHealthy(id) && (partition.HasVoter(id) || !p.view[id].IsDiskExhausted())
+	})
+	return copyCount < partition.GetMinCopyCount() && partition.HasQuorum(isHealthy) && !partition.IsRegainingVoters()
 }
 
 // canPromoteEarly reports whether learner may vote before it has caught up. The quorum must

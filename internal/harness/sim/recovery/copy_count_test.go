@@ -122,3 +122,26 @@ func TestThreeOfFiveServeBesideCutLinkOfLeader(t *testing.T) {
 		})
 	}
 }
+
+// An exhausted learner drops appends, so it gets its vote back unless it is too far behind for its disk.
+func TestExhaustedLearnerProvidesThirdCopyOfDeletes(t *testing.T) {
+	t.Parallel()
+	for _, valueCount := range []int{1, 40} {
+		sim.RunScript(t, sim.NewFiveVoterConfig(), func(s *sim.Script) {
+			s.SetDisksFull(true, false, 4, 5)
+			s.WaitForVoterCount(1, 3)
+			for range valueCount {
+				s.PutValue(sim.FirstKey, strings.Repeat("v", 500_000))
+			}
+			s.GetMachine(3).CrashProcess(sim.CrashKill)
+			s.SleepFor(sim.SettleDuration)
+			if valueCount == 1 {
+				s.RequireSuccess("delete", s.Store.Delete(s.NewContext(), sim.FirstKey))
+				s.RequireValue(s.Store, sim.FirstKey, "")
+			} else {
+				s.Require(s.GetReplicaStatus(1, 1).CommitBlocker != "", "the leader reports no blocker, expected the learners to be too far behind")
+			}
+			s.SetDisksFull(false, false, 4, 5)
+		})
+	}
+}
