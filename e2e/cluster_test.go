@@ -34,7 +34,7 @@ var partitionIDs = []uint64{1, 2}
 // Below minCoreCount cores, all tests together exceed the default timeout of go test, so slowTestPattern is skipped.
 const (
 	minCoreCount    = 6
-	slowTestPattern = "Archive|Check|Console|Damaged|FiveVoters|Lagging|Limits|Release|Restore|Stored|Upgrade"
+	slowTestPattern = "Archive|Check|Console|Damaged|FiveVoters|Limits|Release|Restore|Stored|Upgrade"
 )
 
 func TestMain(m *testing.M) {
@@ -63,14 +63,14 @@ type testCluster struct {
 
 // startCluster marks t as parallel, and returns a cluster in which node 1 leads
 // both partitions.
-func startCluster(t *testing.T) *testCluster {
+func startCluster(t *testing.T, serverArguments ...string) *testCluster {
 	t.Parallel()
-	return startOtherCluster(t)
+	return startOtherCluster(t, serverArguments...)
 }
 
 // startOtherCluster is startCluster for a test that is already parallel.
-func startOtherCluster(t *testing.T) *testCluster {
-	options := localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), SplitKeys: []string{"m"}}
+func startOtherCluster(t *testing.T, serverArguments ...string) *testCluster {
+	options := localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), SplitKeys: []string{"m"}, ServerArguments: serverArguments}
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx}

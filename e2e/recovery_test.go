@@ -107,7 +107,8 @@ func TestLaggingNodeCatchesUpAfterLogTruncation(t *testing.T) {
 }
 
 func runCatchUpAfterLogTruncation(t *testing.T, deletesRetainedLog bool) {
-	c := startCluster(t)
+	// The log is truncated once per memtable, whose default size grows with the machine's memory.
+	c := startCluster(t, "--cache-size=256MiB")
 	c.commitRows(rows{"early": "logged before the truncation", "deleted": "1", "zoe": "idle partition"})
 	c.waitUntilHealthy()
 	c.requireSuccess(c.Kill(3))
