@@ -32,4 +32,23 @@ The mistake seeds still exempt it, since [the bug](bugs/child-behind-blocked-par
 The 238 tests of `e2e` take about 1,800 s in total, and `go test` runs two at a time on two cores. One such run, beside other work, reached the timeout of 10 minutes with most still waiting.
 Below six cores, the package therefore skips the slow areas unless `-run` or `-skip` is given. CI runs all.
 
-The same run failed `TestLaggingNodeCatchesUpAfterLogTruncation` by its timeout, and `TestProbeFailsOnlyForRowsOutsideThePageCache`, which found no cold row. Neither was traced.
+The same run failed `TestLaggingNodeCatchesUpAfterLogTruncation` by its timeout, and `TestProbeFailsOnlyForRowsOutsideThePageCache`, which found no cold row.
+
+- The first wrote until the log was truncated, which the default cache size of a large machine delays to 512 MiB. Six such clusters on three CPUs took 39 to 55 s of their 90. With `--cache-size 256MiB` the log is truncated at its minimum of 128 MiB, and they take 14 to 17 s. The test runs on small machines again.
+- The second did not fail in 253 runs on busy CPUs. The 213 that counted found 38 to 40 cold rows of 40, and no compaction replaced a table. On tmpfs and overlayfs it skips. Its cause is unknown, and the test is unchanged.
+
+## Limits that were relaxed after a failure
+
+Each original limit is an expected failure beside the relaxed test. One that only some seeds miss searches the seeds, since any change of the nodes changes every run.
+
+| Expected failure | Original limit | Measured |
+|---|---|---|
+| `TestKnownIssueStarvedDrainDelaysCommits` | Commits within 1 s | 2.7 s |
+| `TestKnownIssueStarvedNodeShedsItsLeadersLate` | No leader 2 s after the degradation | 2 of 11 are left |
+| `TestKnownIssueManyClientsLoseGoodputInOverload` | 0.9 of the capacity | 0.89 with 100 clients, and 0 to 0.16 with 300 |
+| `TestKnownIssueFlushDelaysPaymentsAfterOverload` | 250 ms with the default write buffer | 556 ms |
+| `TestKnownIssueFeedCostOfBusiestNodeGrows` | 1.25 times at twice the nodes | 1.02 to 1.31, by seed |
+| `TestKnownIssuePromotionQueuesBehindBacklog` | A voter after 30 ms | 57 ms, in one or two seeds of 100 |
+| `TestKnownIssueReplacementMovesReplicasTwice` | 200 moves | 266 |
+
+Two attempts showed no bug in the simulator. The delay beside a snapshot of 30,000 partitions followed the slowdown of the loops and not the number of partitions: 143 ms with 400 at 75 times, and 41 ms with 1,000 at 30 times. A bulk delete with the batch priority raised the p99 only from 11 to 12 ms.
