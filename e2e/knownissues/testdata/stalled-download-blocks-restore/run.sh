@@ -1,3 +1,0 @@
-#!/usr/bin/env bash
-source "$(dirname "$0")/../lib.sh"
-run_scenario
