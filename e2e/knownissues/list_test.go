@@ -4,16 +4,12 @@ package knownissues
 
 // The scripts start in this order, so the longest are first. One that mostly sleeps takes two CPUs.
 var knownIssues = []knownIssue{
+	{name: "wide-snapshot-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
+	{name: "named-snapshot-delays-payments", reason: `BUG: the slowest payment took`},
 	// The fault model of docs/failures.md has this case.
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
 	{name: "deletes-exhaust-small-disks", reason: `BUG: a node has too little space to flush`, isIntermittent: true},
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`, cpuCount: 2},
-
-	{name: "many-clients-collapse-goodput", reason: `BUG: the goodput is`, isIntermittent: true},
-	{name: "large-commits-delay-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
-	{name: "large-entry-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
-	{name: "concurrent-large-commits-delay-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
-	{name: "wide-snapshot-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
 
 	{name: "s3-base-copy-uses-reserve", isFixed: true},
 	{name: "blocked-mount-stalls-archive", isFixed: true, cpuCount: 2},
