@@ -130,7 +130,7 @@ type Partition struct {
 	UnreachableIDs []uint64
 	// OverdueIDs are the replicas that have been catching up for ReplaceAfter.
 	OverdueIDs []uint64
-	// BlockedIDs are the replicas that have waited for ReplaceAfter for their node to apply a split.
+	// BlockedIDs are the replicas that have waited for ReplaceAfter for their node to apply a split, or to be reached by the leader.
 	BlockedIDs []uint64
 	// CommitRate is the smoothed number of commits and prepares per second.
 	CommitRate float64

@@ -90,6 +90,7 @@ const (
 	conditionStalled
 	conditionCatchingUp
 	conditionAwaitingSplit
+	conditionCutOff
 )
 
 type commitRate struct {
@@ -161,8 +162,13 @@ func (t *tracker) buildState(observed observation) State {
 			IsPinned:           leader.TransferAgeMs != nil && *leader.TransferAgeMs < uint64(t.TransferCooldown.Milliseconds()),
 		}
 		for _, lag := range leader.FollowerLags {
-			if lag.Unreachable {
-				partition.UnreachableIDs = append(partition.UnreachableIDs, lag.NodeId)
+			if !lag.Unreachable {
+				continue
+			}
+			partition.UnreachableIDs = append(partition.UnreachableIDs, lag.NodeId)
+			// A voter that reached this learner would have become the leader. A silent node has its own timer.
+			if observed.reports[lag.NodeId] != nil && !partition.HasVoter(lag.NodeId) && recordCondition(condition{conditionCutOff, lag.NodeId, partition.Id}) {
+				partition.BlockedIDs = append(partition.BlockedIDs, lag.NodeId)
 			}
 		}
 		for _, id := range partition.ListReplicas() {
