@@ -2,6 +2,7 @@ package cleanstop
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -52,8 +53,21 @@ func StoreReceipt(ctx context.Context, config Config) (replicaCount int, err err
 	if err := cluster.PutStopReceipt(ctx, receipt.Load()); err != nil {
 		return 0, err
 	}
-	return replicaCount, cluster.UpdateProcessRecord(ctx, config.Process.NodeId, func(record *api.ProcessRecord) error {
-		if !proto.Equal(record.Process, config.Process) {
+	k := &keeper{Config: config, cluster: cluster}
+	if err = k.recordStop(ctx); errors.Is(err, errNotRegistered) {
+		// An unsafe recovery may have voided the registration, which the keeper reads only beside an absent peer.
+		memberIDs, _ := config.Node.ListPeers()
+		if err = k.registerProcess(ctx, memberIDs); err == nil {
+			err = k.recordStop(ctx)
+		}
+	}
+	return replicaCount, err
+}
+
+// recordStop makes the stored receipt valid, if the node's record is that of this process.
+func (k *keeper) recordStop(ctx context.Context) error {
+	return k.cluster.UpdateProcessRecord(ctx, k.Process.NodeId, func(record *api.ProcessRecord) error {
+		if !proto.Equal(record.Process, k.Process) {
 			return errNotRegistered
 		}
 		record.IsStopped = true
