@@ -26,6 +26,8 @@ that reaches fewer than three replicas executes nothing, and `partition recover`
 The model's planted bugs are two shortcuts that looked safe. Four voters do not suffice, since the fourth's promotion commits on two. The entries
 of the leader's own term do not either, since a resent commit is answered from an earlier one.
 
+On real processes, the release before this change was demoted to two voters, and both were upgraded. They acknowledged nothing, and served once a third node of that release was back.
+
 ## Output that passes no gate
 
 | Path | Result |

@@ -41,6 +41,8 @@ the same positions. In 8 of 30 seeds node 1 rejoined with other rows, and nothin
 With five replicas, each one now logs a point in its first term after any member's recovery. `TestOmittedVoterReportsDivergenceWithinOneTerm` passed 100 seeds.
 Three runs of each build on real processes served the old row and then reported the loss. None of them ended in the same term.
 
+Two later runs with 12 partitions did, from confirmed copies of two paused nodes. In all 24 cases the return of node 1 reported the loss. In two of them, a node that had not restarted led the repeated term.
+
 A coincidence remained, and was [fixed later](bugs/coinciding-logs-hide-divergence.md): the old branch has applied exactly up to the first entry of the new leader's term, in that term, and the new branch has
 earlier entries that the old one lacks. A voter that has the entry but not its commit has no evidence at all.
 
