@@ -163,3 +163,19 @@ func TestStopAnswersRunningCallsAndEndsBatch(t *testing.T) {
 	_, err = busy.Recv()
 	require.ErrorIs(t, err, errStopping)
 }
+
+// Expected to fail: a stopping gateway must refuse a new call at once, also while another one of its stream runs.
+func TestKnownIssueStoppingGatewayLeavesBatchedCallUnanswered(t *testing.T) {
+	const deliveryDuration = time.Second
+	g := startBlockedGateway(t)
+	batch := g.openBatch(g.dialGateway())
+	require.NoError(t, batch.Send(newGetCalls(1)))
+	g.waitForAdmissions(1)
+	go g.server.Stop(testTimeout)
+	time.Sleep(deliveryDuration)
+	require.NoError(t, batch.Send(&gatewayapi.BatchRequest{Calls: []*gatewayapi.Call{{Id: 1, Method: "Get"}}}))
+	time.AfterFunc(deliveryDuration, g.release)
+	batch.requireResults(1, codes.NotFound)
+	_, err := batch.Recv()
+	require.ErrorIs(t, err, errStopping, "expected the known issue; once it is fixed, require the refusal, and remove it from README.md")
+}

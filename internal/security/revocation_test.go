@@ -70,3 +70,22 @@ func TestRevocationListIsMatchedToAuthorityByKey(t *testing.T) {
 	_, err = loadWithList(next, "Authority")
 	require.ErrorContains(t, err, "no intact revocation list", "list with a damaged issuer name")
 }
+
+// Expected to fail: the list of a replaced authority must load beside a successor with its name, also if a key ID is missing.
+func TestKnownIssueRevocationListWithoutKeyIDIsMatchedByName(t *testing.T) {
+	var authorities [2]*x509.Certificate
+	var directories [2]string
+	for index := range authorities {
+		directories[index] = t.TempDir()
+		require.NoError(t, CreateAuthority(Options{Directory: directories[index], Name: "authority"}))
+		_, certificates, err := readCertificates(filepath.Join(directories[index], "ca.crt"))
+		require.NoError(t, err)
+		authorities[index] = certificates[0]
+	}
+	_, err := RevokeCertificates(directories[0], []*big.Int{big.NewInt(1)})
+	require.NoError(t, err)
+	lists, err := readRevocationLists(directories[0], authorities[1:])
+	require.NoError(t, err)
+	lists[0].AuthorityKeyId = nil
+	require.Error(t, checkListSignature(lists[0], authorities[1:]), "expected the known issue; once it is fixed, require success, and remove it from README.md")
+}
