@@ -48,6 +48,7 @@ var plantedScenarios = []struct {
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
 	{"TestLossCountSeeds", runLossCountSeed, plantedLossCountBugs},
+	{"TestAddedParticipantSeeds", runAddedParticipantSeed, plantedAddedParticipantBugs},
 	{"TestListedReaderSeeds", runListedReaderSeed, plantedListingBugs},
 	{"TestChangedStatementSeeds", runChangedStatementSeed, plantedStatementBugs},
 	{"TestLateFirstStatementSeeds", runLateFirstStatementSeed, plantedLateStatementBugs},

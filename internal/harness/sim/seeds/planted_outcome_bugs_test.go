@@ -14,14 +14,6 @@ var plantedLossCountBugs = []plantedBug{
 		"v.isLossCountStale(*status.LossCount)",
 		"v.isPreparedBeforeLoss(status)",
 	}}},
-	{"a vote for other loss counts", "txn/records/view.go", []replacement{{
-		"v.hasOtherLossCounts(id, commit)",
-		"false",
-	}}},
-	{"a commit before the home has fixed the loss counts", "../client/driver.go", []replacement{{
-		"t.deferUnfixedParticipants()",
-		"t.participants",
-	}}},
 	{"an abort for another cluster's ID", "txn/records/foreign.go", []replacement{{
 		" || v.lacksClusterTag(id)",
 		"",
