@@ -57,8 +57,9 @@ func (l *Log) checkQuery(feedID uint64, query *api.ChangeQuery) (maxTimestamp in
 	bounds, timestamp := &api.Descriptor{Start: query.Start, End: query.End}, query.Position.GetTimestamp()
 	isRegistered := registration != nil && registration.Feed.GetBounds().ContainsRange(bounds)
 	switch maxTimestamp = l.getLastOwnedTimestamp(bounds); {
-	case timestamp > maxTimestamp && (maxTimestamp != 0 || !isRegistered):
-		// Only the owner of the keys at timestamp knows whether their changes are retained.
+	case timestamp > maxTimestamp && (maxTimestamp != 0 || !isRegistered || len(state.Splits) < minSplitCount):
+		// Only the owner of the keys at timestamp knows whether their changes are retained. With few
+		// recorded splits, an unknown one has preceded the feed.
 		return 0, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_RANGE_CHANGED}
 	case !isRegistered:
 		return 0, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_UNREGISTERED}

@@ -96,3 +96,19 @@ func TestStaleRouteReadsChangesThatOnlyParentHasTrimmed(t *testing.T) {
 		})
 	}
 }
+
+func TestParentRefusesNoKeysOfSplitBeforeFeed(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 2, func(s *sim.Script) {
+		reader, listRefusals := connectStaleReader(s)
+		s.SplitPartition(childKey)
+		createFeed(s, client.FeedConfig{MaxPartitionBytes: 8000})
+		s.PutValue(childKey, "1")
+		for range 20 {
+			s.PutValue(sim.FirstKey, strings.Repeat("x", 1000))
+			s.SleepFor(time.Second)
+		}
+		requireChildCommit(s, reader, "all", &feedcheck.Mirror{})
+		s.Require(len(listRefusals()) == 0, "the nodes answered %v, expected no refusal", listRefusals())
+	})
+}
