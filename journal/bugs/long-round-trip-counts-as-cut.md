@@ -23,6 +23,10 @@ A dial's timeout doubles after each expiry, up to 5 s, and otherwise follows the
 | Count a late peer as stalled | The slow node sees all its peers as late, and would campaign against their leaders. A stalled node also never campaigns, although it may hold the only current log |
 | Fixed timeouts of 5 and 10 s for connections | They would delay the use of a healed network by as much |
 
+## Still open
+
+With a round trip of 3 s on real sockets, the 24 partitions still stopped for 32 s. The dials took 11 to 15 s to reach a sufficient timeout, and the peer was then suspected every few seconds although its connection stayed up. TCP probably takes the delay for losses, and delivers the pings in batches. Adding the round trip to the echo's timeout made those suspicions rarer but left the gap at 32 s, so I removed it. `TestKnownIssuePeerWithRoundTripOfSecondsIsSuspected` shows the batches.
+
 ## Cost
 
 A node whose round trip is above 200 ms is suspected later by the difference, at most 650 ms after its last echo has arrived. During an outage, a link buffers messages for up to 5 s instead of 0.7 s.

@@ -72,3 +72,28 @@ func TestLeaderWithLongRoundTripHandsOff(t *testing.T) {
 		setRoundTrip(s, 1, 0)
 	})
 }
+
+// With its smallest congestion window, TCP delivers the pings in one batch per round trip.
+func TestKnownIssuePeerWithRoundTripOfSecondsIsSuspected(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 3 * time.Second
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		setRoundTrip(s, 1, roundTrip)
+		getDelay := s.Network.GetDelay
+		s.Network.GetDelay = func(route sim.Link) time.Duration {
+			if delay := getDelay(route); delay > 0 {
+				return delay + roundTrip - s.Now%roundTrip
+			}
+			return 0
+		}
+		s.SleepFor(10 * roundTrip)
+		suspicionCount := 0
+		for endTime := s.Now + 2*roundTrip; s.Now < endTime; s.SleepFor(100 * time.Millisecond) {
+			status, err := s.Admin.GetNodeStatus(s.NewContext(), 2)
+			s.RequireSuccess("get a node's status", err)
+			suspicionCount += len(status.UnreachableIds)
+		}
+		s.ExpectKnownIssue(suspicionCount > 0, suspicionCount)
+		setRoundTrip(s, 1, 0)
+	})
+}
