@@ -30,7 +30,7 @@ The mistake seeds still exempt it, since [the bug](bugs/child-behind-blocked-par
 ## Real-process tests on small machines
 
 The 238 tests of `e2e` take about 1,800 s in total, and `go test` runs two at a time on two cores. One such run, beside other work, reached the timeout of 10 minutes with most still waiting.
-Below six cores, the package therefore skips the slow areas unless `-run` or `-skip` is given. CI runs all.
+Below six cores, the package therefore skips the slow areas unless `-run` or `-skip` is given. CI runs all. The rest takes about 270 s on two cores.
 
 The same run failed `TestLaggingNodeCatchesUpAfterLogTruncation` by its timeout, and `TestProbeFailsOnlyForRowsOutsideThePageCache`, which found no cold row.
 
@@ -46,7 +46,7 @@ Each original limit is an expected failure beside the relaxed test. One that onl
 | `TestKnownIssueStarvedDrainDelaysCommits` | Commits within 1 s | 2.7 s |
 | `TestKnownIssueStarvedNodeShedsItsLeadersLate` | No leader 2 s after the degradation | 2 of 11 are left |
 | `TestKnownIssueManyClientsLoseGoodputInOverload` | 0.9 of the capacity | 0.89 with 100 clients, and 0 to 0.16 with 300 |
-| `TestKnownIssueFlushDelaysPaymentsAfterOverload` | 250 ms with the default write buffer | 556 ms |
+| `TestKnownIssueFlushDelaysPaymentsAfterOverload` | 250 ms with the default write buffer | 0.5 to 2.6 s, by seed |
 | `TestKnownIssueFeedCostOfBusiestNodeGrows` | 1.25 times at twice the nodes | 1.02 to 1.31, by seed |
 | `TestKnownIssuePromotionQueuesBehindBacklog` | A voter after 30 ms | 57 ms, in one or two seeds of 100 |
 | `TestKnownIssueReplacementMovesReplicasTwice` | 200 moves | 266 |
