@@ -43,5 +43,5 @@ func TestLeaderWithFailedConnectionIsUnavailableAlthoughFollowersNameIt(t *testi
 
 // Expected to fail: the partition must be unavailable after outageDelay, before the connection fails.
 func TestKnownIssueClientDetectsCutFromLeaderLate(t *testing.T) {
-	require.False(t, callSilentLeader(t), "expected the known issue; once it is fixed, require the outage, and remove it from docs/known-issues.md")
+	require.False(t, callSilentLeader(t), "expected the known issue; once it is fixed, require the outage, and remove it from README.md")
 }

@@ -16,7 +16,7 @@ func requireUnboundedRecords(t *testing.T, runTransaction func(f *fixture)) {
 		previousIndex := f.Partition.State.AppliedIndex
 		runTransaction(f)
 		if f.Partition.State.AppliedIndex == previousIndex {
-			t.Fatalf("transaction %d logged nothing, expected the known issue; once it is fixed, require the bound, and remove it from docs/known-issues.md", index)
+			t.Fatalf("transaction %d logged nothing, expected the known issue; once it is fixed, require the bound, and remove it from README.md", index)
 		}
 	}
 }

@@ -15,6 +15,6 @@ func TestKnownIssueSmallRecordsOfDeletesHaveNoBound(t *testing.T) {
 	for index := range transactionCount {
 		call := f.begin().sendCommit([]uint64{1, 2}, newDeletes(fmt.Sprint(index, "/"), 128<<10))
 		require.Equal(t, prepared, call.Response.GetOutcome().GetState(),
-			"transaction %d: expected the known issue; once it is fixed, require the bound, and remove it from docs/known-issues.md", index)
+			"transaction %d: expected the known issue; once it is fixed, require the bound, and remove it from README.md", index)
 	}
 }
