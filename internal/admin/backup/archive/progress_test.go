@@ -21,8 +21,9 @@ func createGenerations(t *testing.T) (a *Archive, directory string, base *api.Co
 		for shard := range uint32(2) {
 			copied := &api.BaseCopy{GenerationId: id}
 			for timestamp := id + 1; timestamp <= id+2; timestamp++ {
-				copied.Pieces = append(copied.Pieces, &api.BasePiece{Timestamp: timestamp})
-				require.NoError(t, a.writeMessage(t.Context(), NewPieceName(id, shard, timestamp), &api.BaseCopy{}))
+				name := NewPieceName(id, shard, timestamp)
+				copied.Pieces = append(copied.Pieces, &api.BasePiece{Timestamp: timestamp, ObjectName: name})
+				require.NoError(t, a.writeMessage(t.Context(), name, &api.BaseCopy{}))
 				writeLogObject(t, a, &api.LogSpan{GenerationId: id, Shard: shard, After: timestamp - 1, Until: timestamp})
 			}
 			writeLogObject(t, a, &api.LogSpan{GenerationId: id, Shard: shard, After: id + 2, Until: id + 10})
