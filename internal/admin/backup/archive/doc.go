@@ -5,6 +5,7 @@
 //	G/generation                        an api.ArchiveGeneration
 //	G/base/S/TIMESTAMP-RANDOM           a piece: the rows of one key range at one timestamp, as puts
 //	G/manifests/S-TIMESTAMP-RANDOM      an api.BaseCopy, written after its pieces, with their highest timestamp
+//	G/references/MANIFEST/PIECE         an empty object, written before that manifest, for each piece that it names
 //	G/log/S/AFTER-UNTIL                 the change records of a shard in (AFTER, UNTIL]
 //	G/digests/S/UNTIL-AFTER-DIGEST      an empty object, written before that log object, with the hash of its commits
 //	G/ends/TIMESTAMP                    the archive was stopped, and was complete up to that timestamp

@@ -14,13 +14,14 @@ import (
 )
 
 const (
-	generationName    = "generation"
-	baseDirectory     = "base"
-	manifestDirectory = "manifests"
-	logDirectory      = "log"
-	digestDirectory   = "digests"
-	endDirectory      = "ends"
-	probeDirectory    = "probes"
+	generationName     = "generation"
+	baseDirectory      = "base"
+	manifestDirectory  = "manifests"
+	referenceDirectory = "references"
+	logDirectory       = "log"
+	digestDirectory    = "digests"
+	endDirectory       = "ends"
+	probeDirectory     = "probes"
 	// maxShardCount bounds what the name of a foreign file can allocate.
 	maxShardCount = 1 << 20
 )
@@ -91,6 +92,9 @@ func (a *Archive) WriteManifest(ctx context.Context, shard uint32, base *api.Bas
 		_ = a.store.DeleteAbandonedUploads()
 	}
 	name := fmt.Sprintf("%d-%s-%s", shard, formatNumber(GetBaseTimestamp(base)), rand.Text())
+	if err := a.writeReferences(ctx, name, base); err != nil {
+		return err
+	}
 	return a.writeMessage(ctx, path.Join(formatNumber(base.GenerationId), manifestDirectory, name), base)
 }
 

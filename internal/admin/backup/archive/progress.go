@@ -13,8 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// The checks of this file only list objects, since the nodes have no secret key. They miss damaged content, and
-// a piece that a failed task has left can hide a lost one.
+// The checks of this file only list objects, since the nodes have no secret key. They miss damaged content.
 
 // ErrLostObject reports that the destination lacks an object that the cluster counts as written.
 var ErrLostObject = errors.New("destination has lost objects")
@@ -63,13 +62,14 @@ func (a *Archive) checkShards(ctx context.Context, generationID, start int64, sh
 	} else if !slices.Contains(names, generationName) {
 		return fmt.Errorf("%w: %s is missing", ErrLostObject, path.Join(directory, generationName))
 	}
+	var manifestNames []string
 	if slices.ContainsFunc(shards, func(progress *api.ShardProgress) bool { return progress.BaseTimestamp != 0 }) {
-		names, _, err := a.listManifests(ctx, generationID, len(shards))
-		if err != nil {
+		var err error
+		if manifestNames, _, err = a.listManifests(ctx, generationID, len(shards)); err != nil {
 			return err
 		}
 		for shard, progress := range shards {
-			if progress.BaseTimestamp != 0 && names[shard] == "" {
+			if progress.BaseTimestamp != 0 && manifestNames[shard] == "" {
 				return fmt.Errorf("%w: %s has no manifest of shard %d", ErrLostObject, directory, shard)
 			}
 		}
@@ -80,12 +80,18 @@ func (a *Archive) checkShards(ctx context.Context, generationID, start int64, sh
 	for shard, progress := range shards {
 		if progress.CopiedPieceCount > 0 {
 			group.Go(func() error {
-				pieceCount, directory := uint64(0), getBaseDirectory(generationID, uint32(shard))
-				err := a.listNumbers(ctx, directory, 1, func(string, []int64) { pieceCount++ })
-				if totalPieceCount.Add(pieceCount); err == nil && pieceCount < progress.CopiedPieceCount {
+				pieceNames, directory := map[string]bool{}, getBaseDirectory(generationID, uint32(shard))
+				if err := a.listNumbers(ctx, directory, 1, func(name string, _ []int64) { pieceNames[path.Base(name)] = true }); err != nil {
+					return err
+				}
+				pieceCount := uint64(len(pieceNames))
+				if totalPieceCount.Add(pieceCount); pieceCount < progress.CopiedPieceCount {
 					return fmt.Errorf("%w: %s has %d pieces, expected %d", ErrLostObject, directory, pieceCount, progress.CopiedPieceCount)
 				}
-				return err
+				if progress.BaseTimestamp == 0 {
+					return nil
+				}
+				return a.checkReferences(ctx, generationID, manifestNames[shard], pieceNames)
 			})
 		}
 		if progress.Timestamp > start {
