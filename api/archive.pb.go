@@ -1467,7 +1467,7 @@ func (x *RangeCopy) GetRunId() uint64 {
 	return 0
 }
 
-// The range copies that may still write, stored in the metadata partition. Their ranges are disjoint.
+// The range copies that may still write, stored in the metadata partition, oldest first.
 type RangeCopyRuns struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runs          []*RangeCopyRun        `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
@@ -1516,8 +1516,10 @@ type RangeCopyRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The keys that it writes.
-	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Start []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Its new batches fail, but earlier ones may still commit. The ranges of the other runs are disjoint.
+	IsEnded       bool `protobuf:"varint,4,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1571,6 +1573,13 @@ func (x *RangeCopyRun) GetEnd() []byte {
 		return x.End
 	}
 	return nil
+}
+
+func (x *RangeCopyRun) GetIsEnded() bool {
+	if x != nil {
+		return x.IsEnded
+	}
+	return false
 }
 
 type BackupTaskState struct {
@@ -1883,11 +1892,12 @@ const file_archive_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x15\n" +
 	"\x06run_id\x18\x04 \x01(\x06R\x05runId\"<\n" +
 	"\rRangeCopyRuns\x12+\n" +
-	"\x04runs\x18\x01 \x03(\v2\x17.handoffdb.RangeCopyRunR\x04runs\"F\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.handoffdb.RangeCopyRunR\x04runs\"a\n" +
 	"\fRangeCopyRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xe2\x02\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x19\n" +
+	"\bis_ended\x18\x04 \x01(\bR\aisEnded\"\xe2\x02\n" +
 	"\x0fBackupTaskState\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.handoffdb.BackupTaskPhaseR\x05phase\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12*\n" +

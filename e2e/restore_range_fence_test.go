@@ -72,3 +72,25 @@ func TestRangeCopyWaitsForCommitOfEarlierCopy(t *testing.T) {
 	require.Contains(t, output.String(), `key "balice" exists`)
 	_ = first.Wait() // It succeeds unless a retry meets the fence.
 }
+
+func TestRangeCopyIgnoresOpenScansOutsideItsRange(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1", "zoe": "2"})
+	directory, reader := c.createBackup(), c.store.Begin()
+	for _, bounds := range [][2]string{{"", "ca"}, {"cb", ""}} {
+		for _, err := range reader.Scan(c.ctx, []byte(bounds[0]), []byte(bounds[1])) {
+			c.requireSuccess(err)
+		}
+	}
+	command, result := c.newCommand("backup", "restore", directory, "--start", "a", "--end", "b", "--to-prefix", "c"), make(chan error, 1)
+	go func() { result <- command.Run() }()
+	c.waitUntil("the command has returned", func() bool {
+		for _, info := range c.listTransactions() {
+			require.Empty(t, info.AwaitedKey, "key that a transaction waits for")
+		}
+		return len(result) > 0
+	})
+	require.NoError(t, <-result)
+	c.requireSuccess(reader.Commit(c.ctx))
+	c.requireRows(rows{"alice": "1", "calice": "1", "zoe": "2"})
+}

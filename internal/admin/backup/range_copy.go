@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -24,25 +23,24 @@ func CopyRange(ctx context.Context, connections Connections, selection *api.Rang
 	if err != nil {
 		return Summary{}, err
 	}
-	target := mapRange(rowRange{}, selection)
-	run := &api.RangeCopyRun{Id: connections.Cluster.GetPlatform().GetRandom() | 1, Start: target.start, End: target.end}
-	if err := connections.startRun(ctx, run); err != nil {
+	selection = proto.CloneOf(selection)
+	selection.RunId = connections.Cluster.GetPlatform().GetRandom() | 1
+	endedRuns, err := connections.startRun(ctx, newRun(selection))
+	if err != nil {
 		return Summary{}, err
 	}
-	selection = proto.CloneOf(selection)
-	selection.RunId = run.Id
-	summary, err := executeRun(ctx, connections, opened, &api.RestoreStep{RangeCopy: selection, Parallelism: uint32(options.Parallelism)})
+	summary, err := executeRun(ctx, connections, opened, endedRuns, &api.RestoreStep{RangeCopy: selection, Parallelism: uint32(options.Parallelism)})
 	if err != nil {
 		// After a failure, the next run ends this one.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteTimeout)
 		defer cancel()
-		_ = connections.endRun(ctx, run.Id)
+		_ = connections.endRun(ctx, selection.RunId)
 	}
 	return summary, err
 }
 
-func executeRun(ctx context.Context, connections Connections, opened source, step *api.RestoreStep) (Summary, error) {
-	err := stopEarlierCopies(ctx, connections)
+func executeRun(ctx context.Context, connections Connections, opened source, endedRuns []*api.RangeCopyRun, step *api.RestoreStep) (Summary, error) {
+	err := stopEarlierCopies(ctx, connections, endedRuns)
 	if err == nil {
 		// The check also reads, and so verifies, the backup.
 		step.Action = api.RestoreAction_RESTORE_ACTION_CHECK
@@ -54,7 +52,10 @@ func executeRun(ctx context.Context, connections Connections, opened source, ste
 	step.Action = api.RestoreAction_RESTORE_ACTION_WRITE
 	summary, err := opened.executeStep(ctx, "restoring", step)
 	if err == nil {
-		err = errors.Join(connections.endRun(ctx, step.RangeCopy.RunId), connections.waitForBatches(ctx))
+		err = connections.endRun(ctx, step.RangeCopy.RunId)
+	}
+	if err == nil {
+		err = connections.removeRun(ctx, newRun(step.RangeCopy))
 	}
 	if err != nil && summary.LastTimestamp != 0 {
 		return Summary{}, fmt.Errorf("restore is incomplete; run it again with --as-of %s: %w", archive.FormatTimestamp(summary.CreationTime.UnixNano()), err)
@@ -65,13 +66,13 @@ func executeRun(ctx context.Context, connections Connections, opened source, ste
 }
 
 // stopEarlierCopies cancels their tasks first, since a batch that waits for a row's lock holds that of the fence.
-func stopEarlierCopies(ctx context.Context, connections Connections) error {
+func stopEarlierCopies(ctx context.Context, connections Connections, endedRuns []*api.RangeCopyRun) error {
 	nodeIDs, err := tasks.ListNodeIDs(ctx, connections.Cluster.GetRouter())
 	if err == nil {
 		err = tasks.NewDispatcher(connections.Cluster, admin.NodeTimeout).CancelRangeCopies(ctx, nodeIDs)
 	}
-	if err != nil {
-		return err
+	for index := 0; index < len(endedRuns) && err == nil; index++ {
+		err = connections.removeRun(ctx, endedRuns[index])
 	}
-	return connections.waitForBatches(ctx)
+	return err
 }

@@ -165,7 +165,7 @@ func checkSubset(ctx context.Context, existing iter.Seq2[client.Row, error], row
 func (e *stepExecutor) copyRange(ctx context.Context, rows rowRange) error {
 	loader := &bulk.Loader{
 		Database: e.Database, Router: e.Cluster.GetRouter(), Parallelism: min(copyParallelism, int(e.step.Parallelism)),
-		Fence: newRangeFence(e.Cluster, e.step.RangeCopy.RunId),
+		Fence: newRangeFence(e.Cluster, e.step.RangeCopy),
 	}
 	return loader.LoadRows(ctx, func(addRow func(rowfile.Row) error) error {
 		return rows.readRows(ctx, func(row client.Row) error {
