@@ -45,6 +45,10 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 		if record.IsRunning && record.Location.Destination != location.Destination {
 			return fmt.Errorf("cluster already archives to %s; stop that first", record.Location.Destination)
 		}
+		// The label cannot enforce this once the destination has lost it.
+		if record.IsRunning && record.Location.PublicKey != "" && location.PublicKey == "" {
+			return fmt.Errorf("%s is encrypted; pass --key-file", location.Destination)
+		}
 		return nil
 	}
 	for _, step := range []func() error{
