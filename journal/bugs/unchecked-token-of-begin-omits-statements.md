@@ -1,0 +1,20 @@
+# A reused token of `Begin` commits without its statements if the check is skipped
+
+**Open.** It was known when `skip_token_reuse_check` was added, and extends [the fixed bug](begin-token-commits-half-after-failover.md).
+
+**Symptom.** A caller sets the flag, executes a debit, and after a failover commits a credit with the token of `Begin`. The credit commits alone.
+
+**Who can meet it.** Only a caller that sets the flag and then breaks its condition. The manual requires the latest token, and after a missing answer permits only the identical request, `Rollback` and `GetStatus`. A resent first `Execute` loses nothing, since it is the only statement so far.
+
+The Java client sets the flag, and by reading cannot reuse a token. `Route` gives each transaction another offset, and so another ID. An answered `Execute` replaces the token. Any `CallFailure` either ends the `Transaction` or replays its whole log under a new ID.
+
+**Attempt.** The leader proposed the marker as usual, but executed the statement without waiting for it. With a crash 50 ms later, the commit was refused in 5 of 5 seeds. With the leader cut off from its peers just before the `Execute`, it still committed alone in 5 of 5. That costs an entry and a stored outcome per transaction and only narrows the window, so it was not kept.
+
+**Why no variant of that works.** Compare two histories. In the first, the leader answers an `Execute` before any other node has heard of it, and fails with the gateway. In the second, no `Execute` was sent. The surviving nodes have the same state in both, and then get the same `Commit`, which in the second is an ordinary one-shot transaction. They must accept both or refuse both. So a fix has one of two costs:
+
+| Fix | Cost |
+|---|---|
+| Another node hears of the statement before its answer | The round trip that the flag exists to save. This is the default |
+| Refuse every unchecked token from before a failover or older than a timeout | Failovers abort one-shot transactions too. `Begin` must learn the leader's term, which handoffs and splits must pass on. Not built |
+
+**Test.** `TestKnownIssueUncheckedTokenOfBeginOmitsStatementsAfterFailover`.
