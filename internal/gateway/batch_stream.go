@@ -91,6 +91,12 @@ func (b *batchStream) startCall(request *gatewayapi.Call) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	// A stream that stops stays open for its running calls, so the caller needs a result to use another gateway.
+	if b.service.accepting.Err() != nil && len(b.cancelByID) > 0 && b.cancelByID[request.Id] == nil {
+		refusal := status.Convert(errStopping)
+		b.completed <- &batchedCall{result: gatewayapi.Result{Id: request.Id, Code: uint32(refusal.Code()), Message: refusal.Message()}}
+		return nil
+	}
 	if b.endErr != nil || b.cancelByID[request.Id] != nil {
 		<-b.connection.batchSlots
 		return cmp.Or(b.endErr, newDecodingError(fmt.Errorf("call has id %d, which is that of a running call", request.Id)))
