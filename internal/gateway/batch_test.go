@@ -164,18 +164,20 @@ func TestStopAnswersRunningCallsAndEndsBatch(t *testing.T) {
 	require.ErrorIs(t, err, errStopping)
 }
 
-// Expected to fail: a stopping gateway must refuse a new call at once, also while another one of its stream runs.
-func TestKnownIssueStoppingGatewayLeavesBatchedCallUnanswered(t *testing.T) {
-	const deliveryDuration = time.Second
+func TestStoppingGatewayRefusesBatchedCallsBesideRunningOne(t *testing.T) {
 	g := startBlockedGateway(t)
-	batch := g.openBatch(g.dialGateway())
-	require.NoError(t, batch.Send(newGetCalls(1)))
+	busy, idle := g.openBatch(g.dialGateway()), g.openBatch(g.dialGateway())
+	require.NoError(t, busy.Send(newGetCalls(1)))
 	g.waitForAdmissions(1)
 	go g.server.Stop(testTimeout)
-	time.Sleep(deliveryDuration)
-	require.NoError(t, batch.Send(&gatewayapi.BatchRequest{Calls: []*gatewayapi.Call{{Id: 1, Method: "Get"}}}))
-	time.AfterFunc(deliveryDuration, g.release)
-	batch.requireResults(1, codes.NotFound)
-	_, err := batch.Recv()
-	require.ErrorIs(t, err, errStopping, "expected the known issue; once it is fixed, require the refusal, and remove it from README.md")
+	_, err := idle.Recv()
+	require.ErrorIs(t, err, errStopping)
+	for id := range uint64(2) {
+		require.NoError(t, busy.Send(&gatewayapi.BatchRequest{Calls: []*gatewayapi.Call{{Id: id + 1, Method: "Get"}}}))
+		busy.requireResults(1, codes.Unavailable)
+	}
+	g.release()
+	busy.requireResults(1, codes.NotFound)
+	_, err = busy.Recv()
+	require.ErrorIs(t, err, errStopping)
 }
