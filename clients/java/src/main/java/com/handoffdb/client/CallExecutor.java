@@ -12,9 +12,6 @@ import java.util.concurrent.TimeoutException;
 /** Resends the identical request, to one gateway after another, until it gets a final answer. */
 final class CallExecutor {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  /** The wait for a gateway that passes its health checks. It exceeds a failover. */
-  private static final long COPY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int MAX_DOUBLING_COUNT = 16;
 
   private final GatewayPool gateways;
 
@@ -31,12 +28,18 @@ final class CallExecutor {
       boolean isOverloaded =
           previous != null && previous.getCode() == Status.Code.RESOURCE_EXHAUSTED;
       gateway = gateways.selectGateway(request.getLeaderNodeId(), isOverloaded ? null : gateway);
+      long sendTime = System.nanoTime();
       CompletableFuture<R> copy = request.sendCopy(gateway, deadline);
       try {
-        return waitForAnswer(copy, gateway, deadline, doublingCount);
+        R answer = waitForAnswer(copy, gateway, deadline, doublingCount);
+        gateway.recordAnswer();
+        return answer;
       } catch (CallFailure failure) {
+        if (failure.getCode() == Status.Code.DEADLINE_EXCEEDED || deadline.isExpired()) {
+          gateway.recordTimeout(sendTime);
+        }
         if (copy.cancel(false)) {
-          doublingCount = Math.min(doublingCount + 1, MAX_DOUBLING_COUNT);
+          doublingCount = Math.min(doublingCount + 1, GatewayPool.MAX_DOUBLING_COUNT);
         }
         failure.setPrevious(previous);
         if (failure.isFinal() || gateways.isClosed()
@@ -66,15 +69,9 @@ final class CallExecutor {
         Thread.currentThread().interrupt();
         throw new CallFailure(Status.CANCELLED, "the thread was interrupted");
       } catch (TimeoutException e) {
-        gateway.probe.checkIfIdle();
         long progressTime = copy instanceof GrpcCalls.ResponseFuture<?> stream
             ? stream.getProgressTime() : startTime;
-        boolean isOverdue = System.nanoTime() - progressTime > COPY_TIMEOUT_NANOS << doublingCount;
-        if (isOverdue) {
-          gateway.markDegraded();
-        }
-        if (deadline.isExpired() || (isOverdue || !gateway.getHealth().isResponsive())
-            && gateways.hasAlternative(gateway)) {
+        if (gateways.checkWait(gateway, progressTime, doublingCount) || deadline.isExpired()) {
           throw new CallFailure(
               Status.DEADLINE_EXCEEDED, "gateway " + gateway.address + " did not answer in time");
         }

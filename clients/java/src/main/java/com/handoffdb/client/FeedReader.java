@@ -23,6 +23,8 @@ final class FeedReader {
   private ReadFeedRequest request;
   /** Ends the wait for the next message. */
   private Deadline deadline;
+  /** The streams that were left since the last new cursor. Each doubles the tolerated silence. */
+  private int doublingCount;
 
   FeedReader(GatewayPool gateways, Supplier<Deadline> deadlines, FeedOptions options,
       FeedConsumer consumer) {
@@ -70,6 +72,7 @@ final class FeedReader {
     call.start(new ClientCall.Listener<>() {
       @Override
       public void onMessage(ReadFeedResponse response) {
+        gateway.probe.recordMessage();
         received.add(response);
       }
 
@@ -94,17 +97,21 @@ final class FeedReader {
   /** Returns null at the regular end of the stream. */
   private ReadFeedResponse waitForResponse(BlockingQueue<Object> received, Gateway gateway)
       throws CallFailure {
-    while (!deadline.isExpired()
-        && (gateway.getHealth().isResponsive() || !gateways.hasAlternative(gateway))) {
+    long startTime = System.nanoTime();
+    while (!deadline.isExpired()) {
       Object next;
       try {
-        next = received.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        next = received.poll(Math.min(POLL_INTERVAL_MILLIS << doublingCount,
+            deadline.timeRemaining(TimeUnit.MILLISECONDS)), TimeUnit.MILLISECONDS);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new CallFailure(Status.CANCELLED, "the thread was interrupted");
       }
       if (next == null) {
-        gateway.probe.checkIfIdle();
+        if (gateways.checkWait(gateway, startTime, doublingCount)) {
+          doublingCount = Math.min(doublingCount + 1, GatewayPool.MAX_DOUBLING_COUNT);
+          break;
+        }
       } else if (next instanceof Status status && !status.isOk()) {
         throw CallFailure.fromGrpcError(status.asException());
       } else {
@@ -123,7 +130,10 @@ final class FeedReader {
       if (!cursor.isEmpty() && !consumer.commitCursor(cursor, response.getResolvedTimestamp())) {
         return false;
       }
-      request = cursor.isEmpty() ? request : request.toBuilder().setCursor(cursor).build();
+      if (!cursor.isEmpty()) {
+        request = request.toBuilder().setCursor(cursor).build();
+        doublingCount = 0;
+      }
       deadline = deadlines.get();
     }
     return true;

@@ -19,6 +19,8 @@ final class Gateway {
     }
   }
 
+  /** The wait for a gateway that passes its health checks. It exceeds a failover. */
+  static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long DEGRADATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final String address;
@@ -27,6 +29,8 @@ final class Gateway {
   private final Executor sender;
   private volatile BatchStream stream;
   private volatile long degradationEndTime = System.nanoTime();
+  /** When the first call that has timed out since the last answer was sent, or null. */
+  private volatile Long unansweredTime;
 
   Gateway(String address, ManagedChannel channel, Executor sender) {
     this.address = address;
@@ -54,6 +58,22 @@ final class Gateway {
   /** Records an unanswered call. A node that is cut off from its peers passes health checks. */
   void markDegraded() {
     degradationEndTime = System.nanoTime() + DEGRADATION_NANOS;
+  }
+
+  void recordAnswer() {
+    if (unansweredTime != null) {
+      unansweredTime = null;
+    }
+  }
+
+  /** Lets successive calls with short timeouts degrade the gateway as one long call would. */
+  void recordTimeout(long sendTime) {
+    Long firstTime = unansweredTime;
+    if (firstTime == null) {
+      unansweredTime = sendTime;
+    } else if (System.nanoTime() - firstTime > ANSWER_TIMEOUT_NANOS) {
+      markDegraded();
+    }
   }
 
   /** Replaces a stream that has ended, or checks the health. One thread calls it periodically. */

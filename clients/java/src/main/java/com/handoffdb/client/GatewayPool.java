@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 
 /** The gateways of a client, and the choice among them. It is thread-safe. */
 final class GatewayPool implements AutoCloseable {
+  static final int MAX_DOUBLING_COUNT = 16;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
   private static final long CONNECT_TIMEOUT_SECONDS = 30;
 
@@ -97,8 +98,23 @@ final class GatewayPool implements AutoCloseable {
     return prefersFailed ? failed : best;
   }
 
+  /**
+   * Checks the health of a gateway that has left a call without an answer since the monotonic
+   * {@code progressTime}. Reports whether the call, which has already moved {@code doublingCount}
+   * times, must move to another.
+   */
+  boolean checkWait(Gateway gateway, long progressTime, int doublingCount) {
+    gateway.probe.checkIfIdle();
+    boolean isOverdue =
+        System.nanoTime() - progressTime > Gateway.ANSWER_TIMEOUT_NANOS << doublingCount;
+    if (isOverdue) {
+      gateway.markDegraded();
+    }
+    return (isOverdue || !gateway.getHealth().isResponsive()) && hasAlternative(gateway);
+  }
+
   /** Reports whether a gateway other than {@code current} answers. */
-  boolean hasAlternative(Gateway current) {
+  private boolean hasAlternative(Gateway current) {
     return gateways.stream()
         .anyMatch(gateway -> gateway != current && gateway.getHealth().isResponsive());
   }
