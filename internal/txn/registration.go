@@ -13,6 +13,10 @@ import (
 // handoff copies. It exceeds a partition's share of 60,000 open transactions on 50.
 const maxAbandonedAbortCount = 2048
 
+// maxLoggedExpiryCount bounds the aborts that one sweep of a partition logs, so that those of a
+// crashed client do not delay commits.
+const maxLoggedExpiryCount = 128
+
 func (m *Manager) findTransaction(id api.TransactionID) *transaction { return m.transactionsByID[id] }
 
 func (m *Manager) addTransaction(id api.TransactionID, priority int64) *transaction {
@@ -84,7 +88,7 @@ func (m *Manager) discardTransaction(c *transaction) {
 
 func (m *Manager) sweepTransactions() {
 	m.ended.rotateIfDue(m.Loop)
-	var expired, abandoned []*transaction
+	var expired, abandoned, unlogged []*transaction
 	var unresolved []*resolver.Record
 	for _, c := range m.transactions.Members() {
 		switch c.state {
@@ -96,7 +100,9 @@ func (m *Manager) sweepTransactions() {
 			if m.clients.isExpired(c) {
 				expired = append(expired, c)
 			} else if c.state == stateAborted && m.clients.isIdle(c) {
-				abandoned = append(abandoned, c)
+				abandoned, unlogged = append(abandoned, c), append(unlogged, c)
+			} else if c.state == stateAborted && c.abortCause == api.AbortCause_ABORT_CAUSE_TIMEOUT {
+				unlogged = append(unlogged, c)
 			}
 		case statePrepared:
 			unresolved = append(unresolved, &c.record)
@@ -111,7 +117,17 @@ func (m *Manager) sweepTransactions() {
 			m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		}
 	}
+	m.logExpiries(slices.Concat(expired, unlogged))
 	m.runWoken()
+}
+
+// logExpiries logs the aborts of those candidates whose clients would rebuild them, and so
+// commit them, once a failover has lost the aborted context.
+func (m *Manager) logExpiries(candidates []*transaction) {
+	candidates = slices.DeleteFunc(candidates, func(c *transaction) bool { return c.state != stateAborted || !c.leaseKey.HasSession() })
+	for _, c := range candidates[:min(len(candidates), maxLoggedExpiryCount)] {
+		m.logOutcome(c, c.newAbortedOutcome(c.abortCause))
+	}
 }
 
 // selectExcessAborts returns those of abandoned, the aborted transactions of silent clients, that
