@@ -98,22 +98,33 @@ func TestRebuildCommitsNoTransactionThatHasEnded(t *testing.T) {
 	}
 }
 
-// The abort is in no log, so the failover loses it. The commit is serializable.
-func TestKnownIssueIdleExpiredTransactionCommitsAfterFailover(t *testing.T) {
+func TestIdleExpiredTransactionStaysAbortedAfterFailover(t *testing.T) {
 	t.Parallel()
-	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
-		txn := s.LockKeys(sim.SecondKey)
-		renewals := s.Network.AddFilter(false, func(p *sim.Packet) bool {
-			request, _ := p.Message.(*api.Request)
-			return request.GetRenewLease() != nil
+	for name, expire := range map[string]func(*sim.Script){
+		"idle timeout": func(s *sim.Script) { s.SleepFor(2 * api.IdleTimeout) },
+		"waiter": func(s *sim.Script) {
+			s.SleepFor(api.LeaseTimeout)
+			s.LockKeys(sim.SecondKey).Rollback()
+			s.SleepFor(api.LeaseTimeout)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.RunScriptSeeds(t, sim.NewScriptConfig(), 2, func(s *sim.Script) {
+				txn := s.LockKeys(sim.SecondKey)
+				renewals := s.Network.AddFilter(false, func(p *sim.Packet) bool {
+					request, _ := p.Message.(*api.Request)
+					return request.GetRenewLease() != nil
+				})
+				expire(s)
+				s.Require(s.CountContexts() == 0, "the transaction is open, expected it to have expired")
+				s.Network.RemoveFilter(renewals)
+				failOverSecondPartition(s)
+				err := txn.Commit(s.NewContext(), client.Put(sim.SecondKey, []byte("written")))
+				s.Require(errors.Is(err, client.ErrTimeout), "Commit returned %v, expected a timeout", err)
+				s.RequireValue(s.Store, sim.SecondKey, "")
+			})
 		})
-		s.SleepFor(2 * api.IdleTimeout)
-		s.Require(s.CountContexts() == 0, "the transaction is open, expected it to have expired")
-		s.Network.RemoveFilter(renewals)
-		failOverSecondPartition(s)
-		err := txn.Commit(s.NewContext(), client.Put(sim.SecondKey, []byte("written")))
-		s.ExpectKnownIssue(err == nil, err)
-	})
+	}
 }
 
 func TestKnownIssueUncheckedTokenOfBeginOmitsStatementsAfterFailover(t *testing.T) {
