@@ -62,6 +62,29 @@ func TestAbortedTransactionsOfCrashedClientsAreBounded(t *testing.T) {
 	f.requireAbort(latest.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
 }
 
+func TestExpiriesAreLoggedInStepsUnlessDiskIsExhausted(t *testing.T) {
+	const transactionCount = 3 * maxLoggedExpiryCount
+	for isExhausted, expectedCount := range map[bool]uint64{false: transactionCount, true: 0} {
+		f := newFixture(t)
+		if f.resources.Settings.Retention = time.Hour; isExhausted {
+			f.replica.Replica = exhaustedReplica{f}
+		}
+		for number := range uint64(transactionCount) {
+			f.beginInSession(number + 1).readKey("a")
+		}
+		firstIndex := f.Partition.State.AppliedIndex
+		for f.Now < 2*api.IdleTimeout {
+			previousIndex := f.Partition.State.AppliedIndex
+			if f.advanceTime(100 * time.Millisecond); f.Partition.State.AppliedIndex-previousIndex > maxLoggedExpiryCount {
+				t.Fatalf("a sweep logged %d entries, expected at most %d", f.Partition.State.AppliedIndex-previousIndex, maxLoggedExpiryCount)
+			}
+		}
+		if entryCount := f.Partition.State.AppliedIndex - firstIndex; entryCount != expectedCount {
+			t.Errorf("isExhausted = %t: logged %d entries, expected %d", isExhausted, entryCount, expectedCount)
+		}
+	}
+}
+
 func TestStatementAfterUnfencedReleaseLocksForOneLease(t *testing.T) {
 	f := newFixture(t)
 	refused := f.beginInSession(1)

@@ -125,6 +125,10 @@ func (m *Manager) sweepTransactions() {
 // commit them, once a failover has lost the aborted context.
 func (m *Manager) logExpiries(candidates []*transaction) {
 	candidates = slices.DeleteFunc(candidates, func(c *transaction) bool { return c.state != stateAborted || !c.leaseKey.HasSession() })
+	// The rest of the reserve is for the deletes that end the shortage.
+	if len(candidates) == 0 || m.disk.getDiskShortage().State == api.DiskState_DISK_STATE_EXHAUSTED {
+		return
+	}
 	for _, c := range candidates[:min(len(candidates), maxLoggedExpiryCount)] {
 		m.logOutcome(c, c.newAbortedOutcome(c.abortCause))
 	}
