@@ -34,6 +34,12 @@ func (l *leader) planMembership(responderID uint64, report *peerpb.LivenessRepor
 	if !l.canChangeMembership() || membership.IsStable(r.descriptor, w.view) {
 		return membership.Plan{}
 	}
+	return membership.PlanChange(r.descriptor, w.getMembershipPolicy(), l.collectProgress(), membership.Liveness{View: w.view, ResponderID: responderID, Report: report})
+}
+
+// collectProgress returns a result that is valid until the worker's next call.
+func (l *leader) collectProgress() membership.Progress {
+	w, r := l.worker, l.replica
 	w.followerBuffer = w.followerBuffer[:0]
 	l.visitFollowers(func(f *replication.Follower) {
 		w.followerBuffer = append(w.followerBuffer, membership.FollowerProgress{
@@ -41,12 +47,11 @@ func (l *leader) planMembership(responderID uint64, report *peerpb.LivenessRepor
 			HasCaughtUp: f.HasCaughtUp(r.log), IsFarBehind: f.IsFarBehind(r.log),
 		})
 	})
-	progress := membership.Progress{
+	return membership.Progress{
 		LeaderID: w.nodeID, Followers: w.followerBuffer, LaggingIDs: r.lagging.ListIDs(), AdditionIndex: r.additionIndex,
 		StoppedID: l.findStoppedVoter(), HasDiskShortage: l.GetDiskShortage().State != api.DiskState_DISK_STATE_NORMAL,
 		ClusterPolicy: w.directory.GetPolicy(),
 	}
-	return membership.PlanChange(r.descriptor, w.getMembershipPolicy(), progress, membership.Liveness{View: w.view, ResponderID: responderID, Report: report})
 }
 
 func (l *leader) executePlan(plan membership.Plan) {
@@ -106,7 +111,7 @@ func (l *leader) planMove(move *api.MoveReplica) (base *api.Descriptor, change m
 	case !w.directory.IsActive(format.JointResizes):
 		return nil, change, fmt.Errorf("partner_node_id needs format version %d", format.JointResizes)
 	}
-	return membership.PlanResize(partition, w.getMembershipPolicy(), move, isBusy)
+	return membership.PlanResize(partition, w.getMembershipPolicy(), l.collectProgress(), w.view, move, isBusy)
 }
 
 // proposeMembership logs change, which applies to base, and answers c, if any, after it.

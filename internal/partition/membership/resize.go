@@ -7,10 +7,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 )
 
 // PlanResize is PlanMove for a move with a partner. The change applies to base, which is partition with its api.Resize.
-func PlanResize(partition *api.Descriptor, policy Policy, move *api.MoveReplica, isBusy bool) (base *api.Descriptor, change Change, err error) {
+//
+// A removal begins only while the three voters that stay are intact, since every later quorum needs two of them.
+func PlanResize(
+	partition *api.Descriptor, policy Policy, progress Progress, view liveness.View, move *api.MoveReplica, isBusy bool,
+) (base *api.Descriptor, change Change, err error) {
+	p := planner{partition, policy, progress, view}
 	isRemoval, nodeIDs := move.FromNodeId != 0, []uint64{move.FromNodeId + move.ToNodeId, move.PartnerNodeId}
 	base = proto.CloneOf(partition)
 	base.Resize = &api.Resize{NodeIds: nodeIDs, IsRemoval: isRemoval}
@@ -27,6 +33,8 @@ func PlanResize(partition *api.Descriptor, policy Policy, move *api.MoveReplica,
 		err = fmt.Errorf("partition %d is changing its leader, range or replicas, or does not have %d voters", partition.Id, expectedCount)
 	case slices.ContainsFunc(nodeIDs, func(id uint64) bool { return partition.HasVoter(id) != isRemoval || policy.Nodes.GetNode(id) == nil }):
 		err = fmt.Errorf("partition %d has the voters %v, so it cannot gain or lose the nodes %v", partition.Id, partition.Voters, nodeIDs)
+	case isRemoval && slices.ContainsFunc(base.ListUnresizedVoters(), p.delaysEndOfMove):
+		err = fmt.Errorf("partition %d keeps the nodes %v until the voters %v are healthy and have caught up", partition.Id, nodeIDs, base.ListUnresizedVoters())
 	}
 	return base, change, err
 }

@@ -3,12 +3,14 @@ package membership
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func newThreeZoneConfig(replicaCount uint32) sim.ClusterConfig {
@@ -69,5 +71,37 @@ func TestGrowingPartitionSurvivesFailureBeforeLearnersCatchUp(t *testing.T) {
 		s.Network.RemoveFilter(cut)
 		s.GetMachine(2).StartProcess()
 		s.WaitUntilHealthy()
+	})
+}
+
+// Nodes 2 and 3 are voters with empty disks that receive no rows. Without nodes 4 and 5, only the leader would have them.
+func TestJointRemovalWaitsForStayingVotersWithEmptyDisks(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewFiveVoterConfig(), 5, func(s *sim.Script) {
+		s.PutValue(sim.FirstKey, "paid")
+		cut := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+			hasRows := sim.ClassifyMessage(p.Message) == sim.StepSnapshotOffer || len(message.GetRaft().GetEntries()) > 0
+			return message.PartitionId == 1 && (p.To == 2 || p.To == 3) && hasRows
+		})
+		for _, id := range []uint64{2, 3} {
+			s.GetMachine(id).RestartFrom(sim.NewDiskImage())
+			s.SleepFor(3 * time.Second)
+		}
+		requestRemoval := func() error {
+			_, err := s.Admin.RequestReplicaChange(s.NewContext(), 1, &api.MoveReplica{FromNodeId: 4, PartnerNodeId: 5})
+			return err
+		}
+		s.TransferLeader(1, 1)
+		partition := s.LocatePartition(1).Partition
+		s.Require(len(partition.Voters) == api.MaxVoterCount, "the descriptor is %v, expected five voters", partition)
+		err := requestRemoval()
+		s.Require(err != nil && strings.Contains(err.Error(), "caught up"), "the removal has returned %v, expected a refusal", err)
+		s.RequireWritable([]byte("b"))
+		s.Network.RemoveFilter(cut)
+		s.WaitUntil("the leader accepts the removal", requestRemoval)
+		changeReplicaCount(s, api.ReplicaCount)
+		s.WaitForVoterCount(1, api.ReplicaCount)
+		s.GetMachine(1).RestartFrom(sim.NewDiskImage())
+		s.RequireValue(s.Store, sim.FirstKey, "paid")
 	})
 }
