@@ -36,19 +36,9 @@ func (r *replica) campaign() {
 		r.election.SkipCampaign()
 		return
 	}
-	if r.rejoin.HasOmissibleFloor() {
-		r.repeatRecovery()
-		return
-	}
 	if r.rejoin.IsBelowFloor(r.log.GetLastPosition()) {
 		r.election.FailCampaign()
-		// The voter with the newer log may have lost its whole replica since. A probe
-		// makes it create an empty one, whose own probe lowers the floor.
-		for _, id := range r.descriptor.Voters {
-			if id != r.worker.nodeID {
-				r.rejoin.SendProbe(id)
-			}
-		}
+		r.rejoin.ProbeVoters()
 	} else {
 		r.election.StartCampaign(r.worker.view)
 		r.markDirty()

@@ -79,6 +79,9 @@ func (r *replica) handleRecoveryProbe(fromNodeID uint64, probe *peerpb.RecoveryP
 
 func (r *replica) handleRecoveryReply(fromNodeID uint64, reply *api.RecoveryReply) {
 	if !r.rejoin.IsAwaitingReply(reply) {
+		if r.shouldCampaign() && r.rejoin.RecordProbedPosition(fromNodeID, reply) {
+			r.repeatRecovery()
+		}
 		return
 	}
 	if r.deleteIfCompared(fromNodeID, reply); r.isRemoved {

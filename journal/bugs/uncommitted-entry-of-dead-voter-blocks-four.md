@@ -12,7 +12,7 @@ The leader's reply was the floor of all four. Their recoveries could have omitte
 
 ## Fix
 
-A voter that would campaign, but is below the reply of the only unhealthy voter, recovers again if that recovery can omit the voter. Deleting the reply instead would need a new argument
+A voter that would campaign, but is [like all healthy ones](repeated-recovery-blocks-three-of-five.md) below the reply of the only unhealthy voter, recovers again if that recovery can omit the voter. Deleting the reply instead would need a new argument
 for safety. A repeated recovery is a restart, which the models allow at any step.
 
 ## Test

@@ -26,15 +26,38 @@ func (m *Machine) IsBelowFloor(position *api.LogPosition) bool {
 	return false
 }
 
-// HasOmissibleFloor reports whether the replica's log is below the reply of the only unhealthy voter, which
-// another recovery would omit. That voter may have the only copy of an uncommitted entry.
-func (m *Machine) HasOmissibleFloor() bool {
-	partition := m.getNewestDescriptor()
+// ProbeVoters asks the other voters for their logs, for a replica that cannot campaign because it is below its floor.
+// The voter with the newer log may have lost its whole replica since. A probe makes it create an empty one,
+// whose own probe lowers the floor.
+func (m *Machine) ProbeVoters() {
+	m.recovery.probedPositions = make(map[uint64]*api.LogPosition)
+	for _, id := range m.target.GetDescriptor().Voters {
+		if id != m.service.NodeID {
+			m.SendProbe(id)
+		}
+	}
+}
+
+// RecordProbedPosition takes a reply to ProbeVoters. It reports whether all healthy voters are below the floor that the only
+// unhealthy one has set, and another recovery would omit that one. It may have the only copy of an uncommitted entry.
+//
+// A recovery cannot end after a second failure, so it must not be repeated while the replica's vote can elect a leader.
+func (m *Machine) RecordProbedPosition(fromNodeID uint64, reply *api.RecoveryReply) (shouldRepeatRecovery bool) {
+	positions, partition := m.recovery.probedPositions, m.getNewestDescriptor()
+	if positions == nil || reply.Nonce != m.recovery.nonce {
+		return false
+	}
+	positions[fromNodeID], positions[m.service.NodeID] = reply.Last, m.log.GetLastPosition()
 	absentIDs := slices.DeleteFunc(slices.Clone(partition.Voters), func(id uint64) bool { return m.service.GetView()[id].IsHealthy() })
 	if len(absentIDs) != 1 || partition.Generation != m.recovery.newest.GetGeneration() {
 		return false
 	}
-	return m.log.GetLastPosition().IsOlderThan(m.recovery.replies[absentIDs[0]].GetLast()) && m.canOmitNode(absentIDs[0]) && !m.mayHideCommitWithout(absentIDs[0])
+	absentID := absentIDs[0]
+	mayReachFloor := func(id uint64) bool {
+		position, hasReplied := positions[id]
+		return id != absentID && (!hasReplied || !position.IsOlderThan(m.recovery.replies[absentID].GetLast()))
+	}
+	return !slices.ContainsFunc(partition.Voters, mayReachFloor) && m.canOmitNode(absentID) && !m.mayHideCommitWithout(absentID)
 }
 
 // lowerFloor follows a voter that has restarted since it answered. It may no longer have

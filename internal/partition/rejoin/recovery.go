@@ -17,6 +17,8 @@ type recovery struct {
 	nonce uint64
 	// replies keeps the voters' answers, whose logs are the floor for votes.
 	replies map[uint64]*api.RecoveryReply
+	// probedPositions are the voters' replies to the last ProbeVoters, or nil before the first. They are no floor.
+	probedPositions map[uint64]*api.LogPosition
 	// newest is the newest committed descriptor known.
 	newest *api.Descriptor
 	// lostVoters is set if the replies may all lack a committed entry. The voters are
