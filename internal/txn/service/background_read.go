@@ -65,22 +65,21 @@ func (e *Environment) AddBackgroundRead(connection env.Sender, open BackgroundRe
 // open if too many reads wait, or if the timeout of call has passed when its turn comes.
 func (e *Environment) AddReadForCall(call Call, open BackgroundRead) {
 	maxCount := MaxWaitingReadCount
-	if e.reads.waitingCount >= maxQueuedReadCount {
+	// Open transactions can keep the memory full for long, and must not stop feeds and the archive.
+	if e.reads.waitingCount >= maxQueuedReadCount || e.IsMemoryFull() {
 		maxCount = MaxBackgroundReadCount
 	}
-	switch connection := call.GetConnection(); {
-	case e.IsMemoryFull():
-		e.ShedCall(call, e.DescribeMemoryLimit())
-	case len(e.reads.waitingByConnection[connection]) >= maxCount:
+	connection := call.GetConnection()
+	if len(e.reads.waitingByConnection[connection]) >= maxCount {
 		e.ShedCall(call, fmt.Sprintf("the connection has reached its limit of %d reads that wait for the disk on one event loop", maxCount))
-	default:
-		e.AddBackgroundRead(connection, func() (func() int, func()) {
-			if e.DropIfLate(call) {
-				return nil, nil
-			}
-			return open()
-		})
+		return
 	}
+	e.AddBackgroundRead(connection, func() (func() int, func()) {
+		if e.DropIfLate(call) {
+			return nil, nil
+		}
+		return open()
+	})
 }
 
 // ReadInBackground is AddReadForCall for a leader. It does nothing once l is frozen, since the

@@ -44,6 +44,17 @@ func TestFloodsDelayOtherReadByOneTurnEach(t *testing.T) {
 	require.Less(t, len(r.executed), 3*service.MaxWaitingReadCount)
 }
 
+func TestFullMemoryShedsOnlyReadsOfConnectionWithWaitingOnes(t *testing.T) {
+	r, flood := &readRecorder{Replica: servicetest.NewReplica(t)}, &connection{}
+	r.Environment.AddMemoryBytes(r.Environment.Settings.BufferBytes + 1)
+	require.True(t, r.Environment.IsMemoryFull())
+	require.False(t, r.addReads(flood, 2*service.MaxBackgroundReadCount, 0).IsAnswered)
+	require.True(t, r.addReads(flood, 1, 0).IsAnswered)
+	require.False(t, r.addReads(&connection{}, 1, 0).IsAnswered)
+	r.RunPending()
+	require.Len(t, r.executed, 2*service.MaxBackgroundReadCount+1)
+}
+
 func TestQueuedReadIsDroppedAfterItsTimeout(t *testing.T) {
 	r := &readRecorder{Replica: servicetest.NewReplica(t)}
 	last := r.addReads(&connection{}, 100, 1000)
