@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,5 +27,25 @@ func TestExportToDescriptorKeepsEarlierContentOfItsFile(t *testing.T) {
 		content, err := os.ReadFile(path)
 		c.requireSuccess(err)
 		require.Equal(t, "earlier\n"+`{"key":"alice","value":"1"}`+"\n", string(content), descriptorPath)
+	}
+}
+
+func TestExportToAnyNameOfStandardOutputWritesOnlyRows(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1"})
+	link := filepath.Join(t.TempDir(), "link")
+	c.requireSuccess(os.Symlink("/dev/stdout", link))
+	for _, name := range []string{"/proc/self/fd/1", link} {
+		file, err := os.Create(filepath.Join(t.TempDir(), "all.jsonl"))
+		c.requireSuccess(err)
+		defer file.Close()
+		_, err = file.WriteString("earlier\n")
+		c.requireSuccess(err)
+		command := exec.CommandContext(c.ctx, testbinary.GetPath(t), "export", name, "--cluster", c.Directory)
+		command.Stdout = file
+		c.requireSuccess(command.Run())
+		content, err := os.ReadFile(file.Name())
+		c.requireSuccess(err)
+		require.Equal(t, "earlier\n"+`{"key":"alice","value":"1"}`+"\n", string(content), name)
 	}
 }

@@ -62,7 +62,7 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 	if j.timeout < 0 {
 		return fmt.Errorf("--timeout is %v, expected at least 0", j.timeout)
 	}
-	if path == "/dev/stdout" || path == "/dev/fd/1" {
+	if isStandardOutput(path) {
 		path = standardStreamPath
 	}
 	var part bulk.Part
@@ -90,6 +90,12 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 		return err
 	}
 	return printRowCount(command, "Exported", j.rowCount.Load(), startTime)
+}
+
+func isStandardOutput(path string) bool {
+	target, targetErr := os.Stat(path)
+	output, outputErr := os.Stdout.Stat()
+	return targetErr == nil && outputErr == nil && os.SameFile(target, output)
 }
 
 // descriptorPathPattern matches the links to a file that the shell has opened, perhaps for appending.

@@ -6,6 +6,6 @@ Found by a model tester by reading, and confirmed on real processes.
 
 **Cause.** `/dev/stdout` and `/dev/fd/N` are symbolic links to the redirected file, and the target of a link is replaced atomically.
 
-**Fix.** Standard output is written as for `-`, and another descriptor is appended to.
+**Fix.** Any name of the standard output's file is written as for `-`, and another descriptor is appended to.
 
-**Test.** `TestExportToDescriptorKeepsEarlierContentOfItsFile` in `e2e`.
+**Test.** `TestExportToDescriptorKeepsEarlierContentOfItsFile` in `e2e`. The first fix knew two names of the standard output; a model tester found two more, which `TestExportToAnyNameOfStandardOutputWritesOnlyRows` has.
