@@ -8,4 +8,4 @@ Three were found by a model tester on real processes, and the last by reading.
 
 **Fix.** A CR outside quotes must precede LF. Dropping it was rejected, since the program that writes such endings changes those inside quotes too. A first row with a tab and another delimiter is refused as ambiguous. Both tests of column names share `findColumn`; a row `Key,Value,` of an earlier export is still data, as its empty third field shows. `sep=` is skipped as the first record.
 
-**Test.** `TestAmbiguousCSVIsRefused` in `bulk/rowfile`.
+**Test.** `TestAmbiguousCSVIsRefused` in `bulk/rowfile`. A second tester saw `SEP=` and the byte order mark of a concatenated file stored as data; see `TestMarksOfSpreadsheetsAreNoData`.

@@ -162,7 +162,7 @@ func isIgnored(fields []string, precedesRows bool) bool {
 	if len(fields) == 1 {
 		return strings.TrimSpace(fields[0]) == ""
 	}
-	return !slices.ContainsFunc(fields[1:], func(field string) bool { return field != "" }) && (fields[0] == "" || precedesRows && fields[0] == "sep=")
+	return !slices.ContainsFunc(fields[1:], func(field string) bool { return field != "" }) && (fields[0] == "" || precedesRows && strings.EqualFold(fields[0], "sep="))
 }
 
 func (d *csvDecoder) parseHeader(fields []string) error {
@@ -201,6 +201,8 @@ func (d *csvDecoder) parseRecord(fields []string) (row Row, err error) {
 		err = errors.New("the file ends within this row, as an interrupted export does; if the row is complete, add a line ending")
 	case isHeader(row.Key, row.Value) || (index < 0 || index >= len(fields)) && hasColumnNames(row.Key, row.Value):
 		err = errors.New("row repeats the header; import each file by itself, and without --no-header")
+	case strings.HasPrefix(fields[0], byteOrderMark):
+		err = errors.New("row begins with a byte order mark; import each file by itself")
 	case index < 0 || index >= len(fields) || strings.TrimSpace(fields[index]) == "":
 	case strings.EqualFold(strings.TrimSpace(fields[index]), base64Encoding):
 		if row.Key, err = decodeBase64("key", row.Key); err == nil {

@@ -55,3 +55,10 @@ func TestAmbiguousCSVIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestMarksOfSpreadsheetsAreNoData(t *testing.T) {
+	options := ReadOptions{Format: FormatCSV, HasNoHeader: true}
+	actual, err := readAll("SEP=;\na;1\n\uFEFFb;2\n", options)
+	require.Equal(t, []string{"a=1"}, actual)
+	require.ErrorContains(t, err, "line 3: row begins with a byte order mark")
+}
