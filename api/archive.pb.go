@@ -1597,7 +1597,9 @@ type BackupTaskState struct {
 	// Set once a check has been able to list the destination.
 	HasListed bool `protobuf:"varint,8,opt,name=has_listed,json=hasListed,proto3" json:"has_listed,omitempty"`
 	// The node's clamped clock, also in the answer for an unknown task.
-	NodeTime      int64 `protobuf:"varint,9,opt,name=node_time,json=nodeTime,proto3" json:"node_time,omitempty"`
+	NodeTime int64 `protobuf:"varint,9,opt,name=node_time,json=nodeTime,proto3" json:"node_time,omitempty"`
+	// Set once a check has listed all objects.
+	HasChecked    bool `protobuf:"varint,10,opt,name=has_checked,json=hasChecked,proto3" json:"has_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1693,6 +1695,13 @@ func (x *BackupTaskState) GetNodeTime() int64 {
 		return x.NodeTime
 	}
 	return 0
+}
+
+func (x *BackupTaskState) GetHasChecked() bool {
+	if x != nil {
+		return x.HasChecked
+	}
+	return false
 }
 
 type RestoreTotals struct {
@@ -1897,7 +1906,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x19\n" +
-	"\bis_ended\x18\x04 \x01(\bR\aisEnded\"\xe2\x02\n" +
+	"\bis_ended\x18\x04 \x01(\bR\aisEnded\"\x83\x03\n" +
 	"\x0fBackupTaskState\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.handoffdb.BackupTaskPhaseR\x05phase\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12*\n" +
@@ -1909,7 +1918,10 @@ const file_archive_proto_rawDesc = "" +
 	"step_count\x18\a \x01(\x04R\tstepCount\x12\x1d\n" +
 	"\n" +
 	"has_listed\x18\b \x01(\bR\thasListed\x12\x1b\n" +
-	"\tnode_time\x18\t \x01(\x03R\bnodeTime\"\x9c\x01\n" +
+	"\tnode_time\x18\t \x01(\x03R\bnodeTime\x12\x1f\n" +
+	"\vhas_checked\x18\n" +
+	" \x01(\bR\n" +
+	"hasChecked\"\x9c\x01\n" +
 	"\rRestoreTotals\x12'\n" +
 	"\x0fprocessed_bytes\x18\x01 \x01(\x03R\x0eprocessedBytes\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x03R\browCount\x12\x1b\n" +

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +52,21 @@ func TestArchiveStopAwaitsBaseCopyAfterLossOfPreviousGeneration(t *testing.T) {
 	require.NoError(t, os.Remove(manifestPath))
 	require.NoError(t, <-result)
 	c.requireLatestRestore(destination)
+}
+
+func TestArchiveLagGrowsWhileOneDirectoryCannotBeListed(t *testing.T) {
+	c, destination := startCluster(t), t.TempDir()
+	c.runArchiveCommand("start", destination)
+	// Only the check reads this directory, so the uploads and the listing of the generations continue.
+	path := listFiles(t, destination, "*/references/0-*")[0]
+	require.NoError(t, os.Symlink(path, path+".loop"))
+	require.NoError(t, os.Rename(path, path+".intact"))
+	require.NoError(t, os.Rename(path+".loop", path))
+	c.waitUntil("the lag grows", func() bool {
+		status, err := c.admin.GetBackupStatus(c.ctx)
+		return err == nil && status.GetLag() > 6*time.Second && strings.Contains(status.GetError(), "cannot check the destination")
+	})
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Rename(path+".intact", path))
+	c.waitUntilArchived(time.Now())
 }

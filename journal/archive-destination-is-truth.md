@@ -19,7 +19,7 @@
 
 A base task now writes its manifest only once the shard's log has passed its pieces. Otherwise a piece could hold lost commits that no digest covers. A new generation also checks its predecessor's spans, since a base copy can be due at once after a rollback.
 
-**Cost.** Twice the uploads of a log, and about three listings per shard every 5 seconds in a small archive. The pause is 20 times the duration of a listing, so a large archive notices a loss later. A new coordinator reads a few seconds of the feed before it starts tasks. The nodes need the permission to list.
+**Cost.** Twice the uploads of a log, and about three listings per shard every 5 seconds in a small archive. The pause is 20 times the shorter of the last two listings, so a large archive notices a loss later. A new coordinator reads a few seconds of the feed before it starts tasks. The nodes need the permission to list.
 
 **Not covered.** Damaged content, and losses in older generations, still need `backup verify`. Spans that a node of format version 4 wrote have no digest. A rollback of data partitions to before the stored progress shows only if the lost history also has commits above that progress, and only at a coordinator's start.
 

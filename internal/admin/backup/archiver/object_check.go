@@ -14,12 +14,22 @@ import (
 )
 
 const (
-	// A pause between two listings lasts minListingPause, or listingPauseFactor times as long as the first.
+	// A pause between two listings lasts minListingPause, or listingPauseFactor times as long as a listing.
 	minListingPause    = 5 * time.Second
 	listingPauseFactor = 20
 	// pauseStep is below every stall timeout.
 	pauseStep = time.Second
 )
+
+// listingSchedule spaces the listings by the shorter of the last two, since one may have waited through an outage.
+type listingSchedule struct{ previousDuration time.Duration }
+
+// planPause returns the pause after a listing that took duration.
+func (s *listingSchedule) planPause(duration time.Duration) time.Duration {
+	pause := max(listingPauseFactor*min(duration, s.previousDuration), minListingPause)
+	s.previousDuration = duration
+	return pause
+}
 
 // ObjectChecker repeatedly lists the objects on which the reported progress relies.
 type ObjectChecker struct {
@@ -32,6 +42,7 @@ type ObjectChecker struct {
 // ExecuteTask runs until the generation ends. It starts the next one if the destination has lost objects.
 func (c *ObjectChecker) ExecuteTask(ctx context.Context, generationID int64, report tasks.ReportFunc) error {
 	clock := c.Cluster.GetPlatform()
+	var schedule listingSchedule
 	for {
 		startTime := clock.GetMonotonicTime()
 		status, err := getStatusOfGeneration(ctx, c.Cluster, generationID)
@@ -52,7 +63,8 @@ func (c *ObjectChecker) ExecuteTask(ctx context.Context, generationID int64, rep
 		} else if loss != nil {
 			c.Logger.Warn("archive cannot be restored until its next base copy is complete", "cause", loss)
 		}
-		for pause := max(listingPauseFactor*(clock.GetMonotonicTime()-startTime), minListingPause); pause > 0; pause -= pauseStep {
+		report(func(state *api.BackupTaskState) { state.HasChecked = true })
+		for pause := schedule.planPause(clock.GetMonotonicTime() - startTime); pause > 0; pause -= pauseStep {
 			activity.RecordStep(ctx)
 			if err := clock.Sleep(ctx, pauseStep); err != nil {
 				return err

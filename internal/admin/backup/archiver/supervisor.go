@@ -112,8 +112,10 @@ func (s *supervisor) runLocalTask(id string, spec *api.BackupTaskSpec) error {
 	return err
 }
 
-// runObjectCheck holds back the progress from a failure of the check until it lists the destination again.
+// runObjectCheck holds back the progress from a failure of the check until it lists the destination again. After
+// an attempt that did so and still failed, that takes a complete check, which lasts minutes in a large archive.
 func (s *supervisor) runObjectCheck() {
+	isIncomplete, needsCompleteCheck := false, false
 	spec := &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_CheckObjects{CheckObjects: s.record.Generation.Id}}
 	s.recordRefusal(s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
 		ID: fmt.Sprintf("objects/%d", s.record.Generation.Id), Index: s.localIndex, StallTimeout: stallTimeout,
@@ -121,13 +123,15 @@ func (s *supervisor) runObjectCheck() {
 		HandleState: func(state *api.BackupTaskState) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if state.HasListed {
+			isIncomplete, needsCompleteCheck = state.HasListed && !state.HasChecked, needsCompleteCheck && !state.HasChecked
+			if state.HasListed && !needsCompleteCheck {
 				s.heldShards = nil
 			}
 		},
 		HandleFailure: func(err error) bool {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
+			needsCompleteCheck = needsCompleteCheck || isIncomplete
 			if s.heldShards == nil {
 				s.heldShards = cloneShards(s.shards)
 			}
