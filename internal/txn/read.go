@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"math"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -49,8 +47,7 @@ func (r *reader) handleRead(call Call) {
 // startRead executes a linearizable read. isConfirmed is set if a quorum has confirmed
 // this leader since call arrived. Without scan, it reads any range on the loop.
 func (r *reader) startRead(call Call, isConfirmed bool, scan *pendingPage) {
-	// The read precedes all waiting transactions, so that no clock decides whether later writers pass it.
-	c := newTransaction(api.TransactionID{}, math.MinInt64+int64(r.leader.Loop.Now()))
+	c := newTransaction(api.TransactionID{}, r.leader.GetClampedTime())
 	c.call, c.read.isConfirmed, c.read.scan = call, isConfirmed, scan
 	r.waitingReads.AddRead()
 	if r.calls.executeCall(c); c.call != nil && r.refuseIfReadBlocked(c) {

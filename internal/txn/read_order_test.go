@@ -24,3 +24,45 @@ func TestWriterWithSlowClockDoesNotPassWaitingRead(t *testing.T) {
 	f.requireResult(read, "1")
 	f.requireState(vote, prepared)
 }
+
+func TestWritersWithSlowClockDoNotStarveReadBehindOtherHolder(t *testing.T) {
+	f := newFixture(t)
+	holder := f.begin()
+	timestamp := holder.prepare(newAdd("a", 1))
+	f.advanceTime(time.Millisecond)
+	read := f.requireWaiting(f.send(newRead("a", 0, 0)))
+	first := f.beginWithSlowClock()
+	firstTimestamp := first.prepare(newAdd("a", 1))
+	holder.finishCommitted(timestamp)
+	f.advanceTime(woundDelay)
+	vote := f.requireWaiting(f.beginWithSlowClock().sendCommit([]uint64{1, 2}, []*api.Mutation{newAdd("a", 1)}))
+	first.finishCommitted(firstTimestamp)
+	f.requireResult(read, "2")
+	f.requireState(vote, prepared)
+}
+
+// The holder may be waiting for the writer on another partition.
+func TestWriterOlderThanHolderPassesWaitingRead(t *testing.T) {
+	f := newFixture(t)
+	writer, holder := f.begin(), f.begin()
+	holder.prepare(newAdd("a", 1))
+	f.advanceTime(time.Millisecond)
+	f.requireWaiting(f.send(newRead("a", 0, 0)))
+	f.requireState(writer.sendCommit([]uint64{1, 2}, []*api.Mutation{newAdd("a", 1)}), prepared)
+}
+
+func TestOlderWriterWoundsHolderThatReadWaitsFor(t *testing.T) {
+	f := newFixture(t)
+	writer, holder := f.begin(), f.begin()
+	holder.prepare(newPut("a", "1"))
+	f.advanceTime(time.Millisecond)
+	f.requireWaiting(f.send(newRead("a", 0, 0)))
+	f.requireWaiting(writer.sendCommit([]uint64{1, 2}, []*api.Mutation{newPut("a", "2")}))
+	f.advanceTime(woundDelay)
+	for _, call := range f.PeerCalls {
+		if call.Request.GetStatus().GetConflict() {
+			return
+		}
+	}
+	t.Fatalf("none of %d peer calls wounds the holder after %v", len(f.PeerCalls), woundDelay)
+}

@@ -45,6 +45,10 @@ func (r *reader) reviewRead(c *transaction, wait readWait) {
 		r.calls.takeCall(c).Respond(nil)
 		return
 	}
+	if c.IsWaiting() {
+		// Otherwise all later writers pass the read if their clocks are behind that of this node.
+		r.locks.AdvanceRead(&c.Owner)
+	}
 	if wait.slowHolder != nil && wait.slowHolder.state != statePrepared {
 		wait.maxHolderAge, wait.slowHolder = 2*(r.leader.Loop.Now()-wait.prepareTime), nil
 	}

@@ -93,7 +93,7 @@ func (l Lock) getEnd() []byte {
 // Owner holds locks and waits for at most one. T is the caller's data.
 type Owner[T any] struct {
 	Value T
-	// Priority and then ID order owners; lower is older. They must not change.
+	// Priority and then ID order owners; lower is older. Only AdvanceRead changes one.
 	Priority int64
 	ID       api.TransactionID
 	// IsCommitting marks an owner whose commit may already be acknowledged.

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -52,6 +53,10 @@ type keyQueue[T any] [modeCount][]*Owner[T]
 // countOlder returns the number of waiters in mode that are older than owner.
 func (q *keyQueue[T]) countOlder(mode Mode, owner *Owner[T]) int {
 	return sort.Search(len(q[mode]), func(index int) bool { return !q[mode][index].IsOlderThan(owner) })
+}
+
+func (q *keyQueue[T]) insert(mode Mode, owner *Owner[T]) {
+	q[mode] = slices.Insert(q[mode], q.countOlder(mode, owner), owner)
 }
 
 // remove deletes owner, and reports whether the queue is then empty.
@@ -130,6 +135,30 @@ func (t *Table[T]) IsBehindWaiter(owner *Owner[T]) bool {
 	return t.findOlderWaiter(request) != nil
 }
 
+// AdvanceRead lowers the Priority of owner, which CheckRead has queued, to just above that of the youngest
+// conflicting holder. Only the requests that are older than a holder then pass the read. They must, because
+// that holder may be waiting for them on another partition, and no wound breaks a deadlock through a read.
+func (t *Table[T]) AdvanceRead(owner *Owner[T]) {
+	request, maxPriority := owner.waiter, int64(math.MinInt64)
+	if request.isYielding || request.dependency == nil {
+		return
+	}
+	// Without isRead, the search includes the holders that may start to commit later.
+	t.findHolder(&waiter[T]{owner: owner, lock: request.lock, entry: request.entry}, func(holder *Owner[T]) bool {
+		maxPriority = max(maxPriority, holder.Priority)
+		return false
+	})
+	switch {
+	case maxPriority >= owner.Priority:
+	case request.lock.IsRange:
+		owner.Priority = maxPriority + 1
+	default:
+		request.entry.queue.remove(request.lock.Mode, owner)
+		owner.Priority = maxPriority + 1
+		request.entry.queue.insert(request.lock.Mode, owner)
+	}
+}
+
 func (t *Table[T]) enqueueIfBlocked(request *waiter[T]) (isBlocked bool) {
 	dependency := t.findDependency(request)
 	if dependency == nil {
@@ -163,8 +192,7 @@ func (t *Table[T]) enqueue(request waiter[T]) {
 		request.entry.queue = &keyQueue[T]{}
 		t.queuedEntries.ReplaceOrInsert(request.entry)
 	}
-	queue := request.entry.queue
-	queue[lock.Mode] = slices.Insert(queue[lock.Mode], queue.countOlder(lock.Mode, owner), owner)
+	request.entry.queue.insert(lock.Mode, owner)
 }
 
 // retestDependents wakes each dependent of something that no longer blocks it, or
