@@ -1938,8 +1938,11 @@ type TransactionHeader struct {
 	// With a Statement of a restricted certificate: the keys at which its rights change, in ascending order.
 	// The receiving node or the gateway sets them. An escalated lock covers no gap that contains one.
 	PermissionBoundaries [][]byte `protobuf:"bytes,730,rep,name=permission_boundaries,json=permissionBoundaries,proto3" json:"permission_boundaries,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Until a partition has answered the transaction: the time from the start time of id to the sending of this
+	// request, and at least 1. 0 means unknown, and a late arrival is then no evidence of a slow link.
+	AgeUs         int64 `protobuf:"varint,731,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransactionHeader) Reset() {
@@ -2096,6 +2099,13 @@ func (x *TransactionHeader) GetPermissionBoundaries() [][]byte {
 		return x.PermissionBoundaries
 	}
 	return nil
+}
+
+func (x *TransactionHeader) GetAgeUs() int64 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
 }
 
 type Mutation struct {
@@ -4243,7 +4253,7 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\bR\x16participantUnavailable\x12\x1f\n" +
 	"\n" +
 	"unexecuted\x18\xc8\x01 \x01(\bR\n" +
-	"unexecuted\"\x95\x05\n" +
+	"unexecuted\"\xad\x05\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -4265,7 +4275,8 @@ const file_client_proto_rawDesc = "" +
 	"session_id\x18\xd8\x04 \x01(\x06R\tsessionId\x12&\n" +
 	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\x125\n" +
 	"\x16skips_statement_marker\x18\xda\x04 \x01(\bR\x14skipsStatementMarker\x124\n" +
-	"\x15permission_boundaries\x18\xda\x05 \x03(\fR\x14permissionBoundaries\"\xc5\x01\n" +
+	"\x15permission_boundaries\x18\xda\x05 \x03(\fR\x14permissionBoundaries\x12\x16\n" +
+	"\x06age_us\x18\xdb\x05 \x01(\x03R\x05ageUs\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -1945,6 +1945,13 @@ func (m *TransactionHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeUs))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.PermissionBoundaries) > 0 {
 		for iNdEx := len(m.PermissionBoundaries) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.PermissionBoundaries[iNdEx])
@@ -4884,6 +4891,9 @@ func (m *TransactionHeader) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9751,6 +9761,25 @@ func (m *TransactionHeader) UnmarshalVT(dAtA []byte) error {
 			m.PermissionBoundaries = append(m.PermissionBoundaries, make([]byte, postIndex-iNdEx))
 			copy(m.PermissionBoundaries[len(m.PermissionBoundaries)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 731:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeUs", wireType)
+			}
+			m.AgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18302,6 +18331,25 @@ func (m *TransactionHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PermissionBoundaries = append(m.PermissionBoundaries, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 731:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeUs", wireType)
+			}
+			m.AgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -182,6 +182,10 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 			t.sessionNumber = session.AllocateNumber()
 		}
 	}
+	var ageUs int64
+	if !t.isStarted && !t.isDetached() {
+		ageUs = max((now - t.beginTime).Microseconds(), 1)
+	}
 	return &api.TransactionHeader{
 		Id:              t.id[:],
 		Priority:        t.priority,
@@ -192,6 +196,7 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		SessionId:       sessionID,
 		SessionNumber:   t.sessionNumber,
 		Started:         t.isStarted,
+		AgeUs:           ageUs,
 		Rebuild:         p.epoch == 0 && p.rebuildCount > 0,
 		RerunTimeoutMs:  t.getRerunTimeoutMs(now),
 		ScheduledRerun:  t.isScheduledRerun,

@@ -39,9 +39,9 @@ type Txn struct {
 	// id is zero until the first key determines the home partition.
 	id            TransactionID
 	isIDRequested bool
-	// startTime and priority are in Unix nanoseconds; deadline is monotonic.
+	// startTime and priority are in Unix nanoseconds; beginTime and deadline are monotonic.
 	startTime, priority int64
-	deadline            time.Duration
+	beginTime, deadline time.Duration
 	expiresWhenIdle     bool
 	// sessionNumber is 0 until a request names the client's session.
 	sessionNumber uint64
@@ -88,12 +88,13 @@ type Txn struct {
 func (c *Client) Begin(options ...TxnOption) *Txn {
 	c.counters.attempts.Add(1)
 	settings := c.applyOptions(options)
-	wallTime := max(c.platform.GetWallTime(), 0)
+	wallTime, now := max(c.platform.GetWallTime(), 0), c.platform.GetMonotonicTime()
 	return &Txn{
 		client:          c,
 		startTime:       c.router.AdjustStartTime(wallTime),
 		priority:        c.router.AdjustPriority(wallTime),
-		deadline:        c.platform.GetMonotonicTime() + settings.timeout,
+		beginTime:       now,
+		deadline:        now + settings.timeout,
 		canRebuild:      settings.canRebuild,
 		expiresWhenIdle: settings.expiresWhenIdle,
 		err:             validateTimeout(settings.timeout),

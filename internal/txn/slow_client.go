@@ -29,16 +29,17 @@ const (
 type clientTiming struct {
 	// responseTime is that of the first response to the latest request, or 0.
 	responseTime time.Duration
-	// isOpening is set if the context began with the transaction's first requests.
-	isOpening bool
+	// openingAge is the api.TransactionHeader.AgeUs of the request that created the context. It is 0
+	// unless that is among the transaction's first requests, and its client reports the age.
+	openingAge time.Duration
 	// isExempt is set once the transaction has been given a turn despite faster waiters.
 	isExempt bool
 }
 
 // recordRequest precedes the assignment of call to c.
 func (m *clientMonitor) recordRequest(c *transaction, call Call, header *api.TransactionHeader) {
-	if c.sequence == 0 {
-		c.timing.isOpening = !header.Started
+	if c.sequence == 0 && !header.Started {
+		c.timing.openingAge = time.Duration(min(max(header.AgeUs, 0), api.MaxTimeout.Microseconds())) * time.Microsecond
 	}
 	if header.Sequence != c.sequence {
 		m.recordDelayAfterResponse(c, call)
@@ -49,7 +50,7 @@ func (m *clientMonitor) recordRequest(c *transaction, call Call, header *api.Tra
 // delays it, so the delay counts as a round trip only if the transaction's first request was late as well.
 func (m *clientMonitor) recordDelayAfterResponse(c *transaction, call Call) {
 	if delay := call.GetArrivalTime() - c.timing.responseTime; c.timing.responseTime != 0 && delay >= 0 {
-		isRoundTrip := delay >= lease.MinRoundTrip && c.timing.isOpening && slowdownFactor*m.getTransitTime(c) >= delay
+		isRoundTrip := delay >= lease.MinRoundTrip && slowdownFactor*m.getTransitTime(c) >= delay
 		m.leases.RoundTrips.RecordDelay(c.leaseKey, delay, isRoundTrip, m.leader.Loop.Now())
 	}
 	c.timing.responseTime = 0
@@ -60,7 +61,7 @@ func (m *clientMonitor) recordDelayAfterResponse(c *transaction, call Call) {
 func (m *clientMonitor) recordPendingDelay(c *transaction) {
 	now := m.leader.Loop.Now()
 	pendingTime := now - c.timeline.phaseStartTime
-	if !c.timing.isOpening || !c.isOpen() || c.hasCommitCall() || pendingTime < lease.MinRoundTrip || now-c.creationTime > api.IdleTimeout {
+	if !c.isOpen() || c.hasCommitCall() || pendingTime < lease.MinRoundTrip || now-c.creationTime > api.IdleTimeout {
 		return
 	}
 	if delay := min(pendingTime, m.getTransitTime(c)); delay >= lease.MinRoundTrip && delay > m.getRoundTrip(c) {
@@ -68,11 +69,14 @@ func (m *clientMonitor) recordPendingDelay(c *transaction) {
 	}
 }
 
-// getTransitTime returns the time from the start of c to the creation of its context, without the waits for
-// this node. It includes the offset of the client's clock, and is therefore never the only evidence.
+// getTransitTime returns the time from the sending of the first request of c to its arrival, or 0 if that is
+// unknown. It includes the offset of the client's clock, and is therefore never the only evidence.
 func (m *clientMonitor) getTransitTime(c *transaction) time.Duration {
+	if c.timing.openingAge == 0 {
+		return 0
+	}
 	age := min(max(time.Duration(m.leader.GetClampedTime()-c.ID.StartTime()), 0), api.MaxTimeout)
-	return age - (m.leader.Loop.Now() - c.creationTime) - c.timeline.durations[phaseAdmission] - c.timeline.durations[phaseQueue]
+	return age - (m.leader.Loop.Now() - c.creationTime) - c.timing.openingAge - c.timeline.durations[phaseQueue]
 }
 
 // recordFinish precedes the execution of call, which is an api.Finish for c. c may be nil. A client sends a
@@ -124,7 +128,7 @@ func (w *wounder) preemptSlowClients(c *transaction) {
 		}
 	}
 	for _, waiter := range waiters {
-		if waiter.IsWaiting() && !waiter.hasCommitCall() && w.decidePreemption(waiter, minRoundTrip, queue) {
+		if queue != nil && waiter.IsWaiting() && !waiter.hasCommitCall() && w.decidePreemption(waiter, minRoundTrip, queue) {
 			delay := min(w.clients.getRoundTrip(waiter), maxRerunQueueWait)
 			isRerun := service.GetHeader(waiter.call.GetRequest()).RerunTimeoutMs != 0
 			w.refuseWaiter(waiter, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(delay), RerunScheduled: isRerun})

@@ -6,7 +6,7 @@
 
 **Cause.** A transaction's age starts in its client. The slow client's requests arrived seconds old, passed all waiters, and then held the key for a round trip.
 
-**Fix.** Each node estimates the round trip of each session, as the shortest time from a response to the next request over four transactions. A waiter preempts the holders and waiters of sessions that are four times slower and above 100 ms. These aborts come on top of those by age, so deadlocks are broken even if two leaders disagree. Nothing changes in the protocol, so it covers released clients.
+**Fix.** Each node estimates the round trip of each session, as the shortest time from a response to the next request over four transactions. A waiter preempts the holders and waiters of sessions that are four times slower and above 100 ms. These aborts come on top of those by age, so deadlocks are broken even if two leaders disagree. A late first request counts only if its client [reports its age](pausing-client-counted-as-slow.md).
 
 - An application's pause looks like a slow link. A delay therefore raises the estimate only if the transaction's first request was late too, or if it precedes a committed outcome, which a client sends without a pause. Any short delay lowers it.
 - A distant client must not starve. Up to 500 ms, one of its transactions per four round trips is exempt on each key. Above that, only one that has been rerun for 30 s is.
