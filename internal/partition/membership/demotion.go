@@ -30,9 +30,9 @@ func (p *planner) isDemotable(voterID uint64) bool {
 	if len(p.partition.Voters) <= minVoterCount || voterID == p.progress.StoppedID || !p.view[voterID].IsDead && !p.mustSpareDisk(voterID) && !p.isDemotedAtStop(voterID) {
 		return false
 	}
-	// A demotion commits only on both remaining voters, even if this one returns meanwhile.
-	awaitsOther := slices.ContainsFunc(p.progress.LaggingIDs, func(id uint64) bool { return id != voterID })
-	return !awaitsOther && p.partition.HasMajorityAfterRemoval(voterID, func(id uint64) bool { return p.view[id].IsHealthy() })
+	// The remaining quorum must not wait for a lagging voter, since this one no longer counts even if it returns.
+	isCurrent := func(id uint64) bool { return p.view[id].IsHealthy() && !slices.Contains(p.progress.LaggingIDs, id) }
+	return p.partition.HasMajorityAfterRemoval(voterID, isCurrent)
 }
 
 // IsDemotedAtStop reports whether nodeID is about to exit, and would wait for all of five voters at its return. It
