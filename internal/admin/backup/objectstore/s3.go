@@ -45,7 +45,7 @@ func resolveS3URL(destination string) (string, error) {
 		}
 	}
 	query.Set("endpoint", cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
-	if endpoint, err := parseEndpoint(query.Get("endpoint")); err != nil || endpoint.User != nil || endpoint.RawQuery != "" || endpoint.Fragment != "" {
+	if endpoint, err := parseEndpoint(query.Get("endpoint")); err != nil || mayHaveCredentials(endpoint) {
 		return "", errMalformedEndpoint
 	}
 	if region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")); region != "" {
@@ -71,6 +71,10 @@ func parseEndpoint(text string) (*url.URL, error) {
 	return endpoint, nil
 }
 
+func mayHaveCredentials(endpoint *url.URL) bool {
+	return endpoint.User != nil || endpoint.RawQuery != "" || endpoint.Fragment != ""
+}
+
 // OmitCredentials returns an equivalent of a destination that a command of format version 4 has resolved.
 // That accepted credentials in the endpoint, which were never used.
 func OmitCredentials(destination string) string {
@@ -79,8 +83,10 @@ func OmitCredentials(destination string) string {
 		return destination
 	}
 	query := parsed.Query()
-	if endpoint, err := parseEndpoint(query.Get("endpoint")); err == nil {
-		query.Set("endpoint", (&url.URL{Scheme: endpoint.Scheme, Host: endpoint.Host, Path: endpoint.Path}).String())
+	if endpoint, err := parseEndpoint(query.Get("endpoint")); err == nil && mayHaveCredentials(endpoint) {
+		// Commands compare destinations as text, and parseEndpoint has converted the scheme to lower case.
+		scheme, _, _ := strings.Cut(query.Get("endpoint"), ":")
+		query.Set("endpoint", (&url.URL{Scheme: scheme, Host: endpoint.Host, Path: endpoint.Path}).String())
 	}
 	return formatS3URL(parsed, query)
 }

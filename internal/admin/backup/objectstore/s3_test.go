@@ -24,3 +24,12 @@ func TestStoredCredentialsAreOmitted(t *testing.T) {
 	}
 	require.Equal(t, "/mnt/a@b", OmitCredentials("/mnt/a@b"))
 }
+
+func TestOmittingCredentialsKeepsSpellingOfEndpoint(t *testing.T) {
+	for _, endpoint := range []string{"HTTP://Host:9000", "https://host/", "https://host?"} {
+		resolved, err := ResolveDestination("s3://bucket/prefix?endpoint=" + endpoint)
+		require.NoError(t, err)
+		require.Equal(t, resolved, OmitCredentials(resolved))
+	}
+	require.Equal(t, "s3://bucket?endpoint=HTTP://host", OmitCredentials("s3://bucket?endpoint=HTTP://key:secret%40host"))
+}
