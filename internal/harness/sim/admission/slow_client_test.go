@@ -80,8 +80,7 @@ func TestSlowClientDelaysNoOtherClientAndCommitsAfterwards(t *testing.T) {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
 				healthy, slow := newRemoteStream(s, keyCount), newRemoteStream(s, keyCount)
-				// The healthy arrivals end before the recovery, after which the backlog is served in the order of age.
-				healthy.startArrivals(80, faultDuration)
+				healthy.startArrivals(80, time.Second+faultDuration)
 				slow.startArrivals(40, time.Second+faultDuration)
 				s.SleepFor(time.Second)
 				setRoundTrip(s, slow.host.ID, roundTrip)
