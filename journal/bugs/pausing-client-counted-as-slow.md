@@ -12,6 +12,4 @@
 
 **Failed attempt.** With the age rounded up to milliseconds, one seed of `TestSlowClientDelaysNoOtherClientAndCommitsAfterwards` drained its backlog in 2.45 s, against a limit of 2.2 s. Its reruns were spaced by a turn time that was estimated just after the recovery. That margin is thin without this fix too: 20 seeds took 0.8 to 2.05 s. In microseconds, the five seeds with a round trip of 200 ms give the same times as before.
 
-**Also fixed.** A waiter for a range could be told to yield to itself, if another loop raised its session's estimate between two reads. It has no key queue, so the node would have panicked. This was read from the code, and has no test.
-
 **Test.** `TestClientThatPausesBeforeFirstStatementKeepsItsLocks`.
