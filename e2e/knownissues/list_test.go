@@ -14,6 +14,7 @@ var knownIssues = []knownIssue{
 	{name: "short-s3-outage-ends-restore", reason: `BUG: the restore has failed: .*reduce your request rate`, cpuCount: 2},
 
 	{name: "s3-base-copy-uses-reserve", isFixed: true},
+	{name: "authority-replacement-stalls-archive", isFixed: true, cpuCount: 2},
 	{name: "blocked-mount-stalls-archive", isFixed: true, cpuCount: 2},
 	{name: "cut-link-stalls-archive", isFixed: true, cpuCount: 2},
 	{name: "old-disk-asks-replaced-learner", isFixed: true},
