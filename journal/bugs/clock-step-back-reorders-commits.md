@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Cost.** Nine bytes per ping. Released nodes ignore the field.
 
-**Test.** `TestClientKeepsItsOrderAfterAllClocksStepBack` in `sim/feed`, with and without a restart of all nodes.
+**Test.** `TestClientKeepsItsOrderAfterAllClocksStepBack` in `sim/feed`, with and without a restart of all nodes. A model tester found that a cluster of one or two nodes, which has no median, recorded no peak; see `TestSmallClusterKeepsOrderAfterClocksStepBack`.

@@ -144,12 +144,14 @@ func (c *Clock) UpdateMedian() {
 	switch {
 	case len(origins) >= minClockCount:
 		c.median = reference
-		// A timestamp until the next update can be that much later.
-		c.Peak.RecordTimestamp(reference + int64(now+2*MaxOffset))
 	case c.nodeCount == 1:
 		reference = 0
 	case len(origins) == 1:
 		reference = c.reference.Load()
 	}
 	c.reference.Store(reference)
+	// A larger cluster's time is unconfirmed without a median. A timestamp until the next update can be later.
+	if len(origins) >= min(c.nodeCount, minClockCount) {
+		c.Peak.RecordTimestamp(c.GetTime() + int64(2*MaxOffset))
+	}
 }

@@ -64,3 +64,20 @@ func TestRetentionDoesNotSpreadOneFastClock(t *testing.T) {
 		s.Require(lead < time.Second, "the commit's timestamp is %v ahead", lead)
 	})
 }
+
+func TestSmallClusterKeepsOrderAfterClocksStepBack(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{1, 2} {
+		config := newClampedConfig()
+		config.NodeCount = nodeCount
+		sim.RunScriptSeeds(t, config, 2, func(s *sim.Script) {
+			setClockOffsets(s, time.Hour)
+			s.SleepFor(2 * time.Second)
+			commitPut(s, s.Store, sim.FirstKey)
+			setClockOffsets(s, 0)
+			s.SleepFor(5 * time.Second)
+			debit, credit := commitPut(s, s.Store, sim.FirstKey), commitPut(s, s.Store, sim.SecondKey)
+			s.Require(debit < credit, "with %d nodes, the credit precedes its client's debit by %v", nodeCount, time.Duration(debit-credit))
+		})
+	}
+}
