@@ -49,3 +49,17 @@ func TestExportToAnyNameOfStandardOutputWritesOnlyRows(t *testing.T) {
 		require.Equal(t, "earlier\n"+`{"key":"alice","value":"1"}`+"\n", string(content), name)
 	}
 }
+
+func TestExportToRedirectedFileKeepsFormatOfItsName(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1"})
+	file, err := os.Create(filepath.Join(t.TempDir(), "all.csv"))
+	c.requireSuccess(err)
+	defer file.Close()
+	command := exec.CommandContext(c.ctx, testbinary.GetPath(t), "export", file.Name(), "--cluster", c.Directory)
+	command.Stdout = file
+	c.requireSuccess(command.Run())
+	content, err := os.ReadFile(file.Name())
+	c.requireSuccess(err)
+	require.Equal(t, "key,value,encoding\nalice,1,\n", string(content))
+}

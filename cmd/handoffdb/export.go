@@ -62,6 +62,7 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 	if j.timeout < 0 {
 		return fmt.Errorf("--timeout is %v, expected at least 0", j.timeout)
 	}
+	j.format = cmp.Or(j.format, rowfile.GetDefaultFormat(path))
 	if isStandardOutput(path) {
 		path = standardStreamPath
 	}
@@ -74,7 +75,6 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 	if err != nil {
 		return err
 	}
-	j.format = cmp.Or(j.format, rowfile.GetDefaultFormat(path))
 	startTime := time.Now()
 	err = runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, _ *admin.Admin) error {
 		defer startProgressReports(command, j)()
