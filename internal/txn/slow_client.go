@@ -40,6 +40,9 @@ type clientTiming struct {
 func (m *clientMonitor) recordRequest(c *transaction, call Call, header *api.TransactionHeader) {
 	if c.sequence == 0 && !header.Started {
 		c.timing.openingAge = time.Duration(min(max(header.AgeUs, 0), api.MaxTimeout.Microseconds())) * time.Microsecond
+		if c.timing.openingAge != 0 && !m.leases.RoundTrips.IsEmpty() {
+			m.leases.RoundTrips.LimitInferredDelays(getLeaseKey(header), slowdownFactor*m.getTransitTime(c))
+		}
 	}
 	if header.Sequence != c.sequence {
 		m.recordDelayAfterResponse(c, call)
@@ -47,11 +50,15 @@ func (m *clientMonitor) recordRequest(c *transaction, call Call, header *api.Tra
 }
 
 // recordDelayAfterResponse takes the call that follows a response to c. A pause of the application also
-// delays it, so the delay counts as a round trip only if the transaction's first request was late as well.
+// delays it, so the delay counts as a round trip only if the transaction's first request was late as well,
+// and so was the session's latest one.
 func (m *clientMonitor) recordDelayAfterResponse(c *transaction, call Call) {
 	if delay := call.GetArrivalTime() - c.timing.responseTime; c.timing.responseTime != 0 && delay >= 0 {
-		isRoundTrip := delay >= lease.MinRoundTrip && slowdownFactor*m.getTransitTime(c) >= delay
-		m.leases.RoundTrips.RecordDelay(c.leaseKey, delay, isRoundTrip, m.leader.Loop.Now())
+		if delay >= lease.MinRoundTrip && slowdownFactor*m.getTransitTime(c) >= delay {
+			m.leases.RoundTrips.InferRoundTrip(c.leaseKey, delay, m.leader.Loop.Now())
+		} else {
+			m.leases.RoundTrips.RecordDelay(c.leaseKey, delay, false, m.leader.Loop.Now())
+		}
 	}
 	c.timing.responseTime = 0
 }
@@ -65,7 +72,7 @@ func (m *clientMonitor) recordPendingDelay(c *transaction) {
 		return
 	}
 	if delay := min(pendingTime, m.getTransitTime(c)); delay >= lease.MinRoundTrip && delay > m.getRoundTrip(c) {
-		m.leases.RoundTrips.RecordDelay(c.leaseKey, delay, true, now)
+		m.leases.RoundTrips.InferRoundTrip(c.leaseKey, delay, now)
 	}
 }
 

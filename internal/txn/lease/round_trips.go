@@ -19,8 +19,12 @@ const (
 
 // sessionDelays holds the latest samples of one session. A missing one is 0.
 type sessionDelays struct {
-	samples   [roundTripSampleCount]time.Duration
-	nextIndex int
+	samples [roundTripSampleCount]time.Duration
+	// isInferred marks the samples from InferRoundTrip.
+	isInferred [roundTripSampleCount]bool
+	nextIndex  int
+	// maxInferredDelay is from the latest LimitInferredDelays, or 0 without one.
+	maxInferredDelay time.Duration
 	// lastNumber is the Key.Number of the latest sample, and sampleTime its time.
 	lastNumber uint64
 	sampleTime time.Duration
@@ -57,6 +61,37 @@ func (r *RoundTrips) GetRoundTrip(key Key) time.Duration {
 // RecordDelay takes the time from a response for key to the arrival of its next request. Unless
 // isRoundTrip is set, delay may include a pause of the application, and can only lower the estimate.
 func (r *RoundTrips) RecordDelay(key Key, delay time.Duration, isRoundTrip bool, now time.Duration) {
+	r.recordSample(key, delay, isRoundTrip, false, now)
+}
+
+// InferRoundTrip is RecordDelay for a delay that counts as a round trip only because the first request
+// of key was late. A pause of the node has the same effect, so LimitInferredDelays can refute the sample.
+func (r *RoundTrips) InferRoundTrip(key Key, delay, now time.Duration) {
+	r.recordSample(key, delay, true, true, now)
+}
+
+// LimitInferredDelays discards the inferred samples of key's session that exceed maxDelay, and
+// until its next call also later ones. It ignores a session without samples.
+func (r *RoundTrips) LimitInferredDelays(key Key, maxDelay time.Duration) {
+	if _, isStored := r.getDelays(key); !isStored {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delays, isStored := r.delaysBySession[key.SessionID]
+	if !isStored {
+		return
+	}
+	delays.maxInferredDelay = max(maxDelay, MinRoundTrip)
+	for index, sample := range delays.samples {
+		if delays.isInferred[index] && sample > delays.maxInferredDelay {
+			delays.samples[index] = 0
+		}
+	}
+	r.delaysBySession[key.SessionID] = delays
+}
+
+func (r *RoundTrips) recordSample(key Key, delay time.Duration, isRoundTrip, isInferred bool, now time.Duration) {
 	isRoundTrip = isRoundTrip && delay >= MinRoundTrip && key.HasSession()
 	if _, isStored := r.getDelays(key); !isStored && !isRoundTrip {
 		return
@@ -70,8 +105,9 @@ func (r *RoundTrips) RecordDelay(key Key, delay time.Duration, isRoundTrip bool,
 	for index, sample := range delays.samples {
 		delays.samples[index] = min(sample, delay)
 	}
-	if isRoundTrip && key.Number != delays.lastNumber {
-		delays.samples[delays.nextIndex] = delay
+	isRefuted := isInferred && delays.maxInferredDelay != 0 && delay > delays.maxInferredDelay
+	if isRoundTrip && !isRefuted && key.Number != delays.lastNumber {
+		delays.samples[delays.nextIndex], delays.isInferred[delays.nextIndex] = delay, isInferred
 		delays.nextIndex, delays.lastNumber, delays.sampleTime = (delays.nextIndex+1)%roundTripSampleCount, key.Number, now
 	}
 	if r.delaysBySession[key.SessionID] = delays; delay < MinRoundTrip {
