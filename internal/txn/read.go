@@ -47,7 +47,8 @@ func (r *reader) handleRead(call Call) {
 // startRead executes a linearizable read. isConfirmed is set if a quorum has confirmed
 // this leader since call arrived. Without scan, it reads any range on the loop.
 func (r *reader) startRead(call Call, isConfirmed bool, scan *pendingPage) {
-	c := newTransaction(api.TransactionID{}, r.leader.GetClampedTime())
+	// AdvanceRead only lowers the priority, so it starts behind the holders whose clocks are ahead.
+	c := newTransaction(api.TransactionID{}, r.leader.GetClampedTime()+int64(api.MaxPriorityOffset))
 	c.call, c.read.isConfirmed, c.read.scan = call, isConfirmed, scan
 	r.waitingReads.AddRead()
 	if r.calls.executeCall(c); c.call != nil && r.refuseIfReadBlocked(c) {

@@ -66,3 +66,18 @@ func TestOlderWriterWoundsHolderThatReadWaitsFor(t *testing.T) {
 	}
 	t.Fatalf("none of %d peer calls wounds the holder after %v", len(f.PeerCalls), woundDelay)
 }
+
+func TestWriterOlderThanHolderPassesWaitingReadIfTheirClockIsAhead(t *testing.T) {
+	const clockOffset = 200 * time.Millisecond
+	for _, request := range []*api.Request{newRead("a", 0, 0), newLockFreeScan()} {
+		f := newFixture(t)
+		older, holder, younger := f.begin(), f.begin(), f.begin()
+		for index, txn := range []*testTransaction{older, holder, younger} {
+			txn.header.Priority += int64(clockOffset + time.Duration(index)*time.Millisecond)
+		}
+		holder.prepare(newAdd("a", 1))
+		f.requireWaiting(f.send(request))
+		f.requireState(older.sendCommit([]uint64{1, 2}, []*api.Mutation{newAdd("a", 1)}), prepared)
+		f.requireWaiting(younger.sendCommit([]uint64{1, 2}, []*api.Mutation{newAdd("a", 1)}))
+	}
+}
