@@ -41,7 +41,7 @@ func TestAmbiguousCSVIsRefused(t *testing.T) {
 		{withHeader, "key,value\na,1\n\uFEFFVALUE ,key\n", "a=1", "line 3: row repeats the header"},
 		{withoutHeader, "Key,Value\na,1\n", "", "line 1: row repeats the header"},
 		{withoutHeader, "sep=;\r\na;1,5\r\n", "a=1,5", ""},
-		{withoutHeader, "a;1\nsep=;\n", "a=1 sep==", ""},
+		{withoutHeader, "a;1\nsep=;\n", "a=1", "line 2: row declares a delimiter"},
 		{withHeader, "key,value,encoding\na,1\nb,2", "a=1", "line 3: the file ends within"},
 		{withHeader, "key,value,encoding\nalice,100,", "alice=100", ""},
 		{withHeader, "key,value\nabcd,1000", "abcd=1000", ""},
