@@ -63,3 +63,20 @@ func TestExportToRedirectedFileKeepsFormatOfItsName(t *testing.T) {
 	c.requireSuccess(err)
 	require.Equal(t, "key,value,encoding\nalice,1,\n", string(content))
 }
+
+func TestExportToLinkToDescriptorKeepsEarlierContent(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1"})
+	path := c.writeInputFile("all.jsonl", "earlier\n")
+	link := path + ".link"
+	c.requireSuccess(os.Symlink("/dev/fd/3", link))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	c.requireSuccess(err)
+	defer file.Close()
+	command := exec.CommandContext(c.ctx, testbinary.GetPath(t), "export", link, "--cluster", c.Directory)
+	command.ExtraFiles = []*os.File{file}
+	c.requireSuccess(command.Run())
+	content, err := os.ReadFile(path)
+	c.requireSuccess(err)
+	require.Equal(t, "earlier\n"+`{"key":"alice","value":"1"}`+"\n", string(content))
+}

@@ -101,12 +101,30 @@ func isStandardOutput(path string) bool {
 // descriptorPathPattern matches the links to a file that the shell has opened, perhaps for appending.
 var descriptorPathPattern = regexp.MustCompile(`^/(dev/stderr|dev/fd/\d+|proc/self/fd/\d+)$`)
 
+// namesDescriptor reports whether path is, or links to, one of descriptorPathPattern.
+func namesDescriptor(path string) bool {
+	const maxLinkCount = 40
+	for range maxLinkCount {
+		if descriptorPathPattern.MatchString(path) {
+			return true
+		}
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		} else if !filepath.IsAbs(target) {
+			target = filepath.Join(filepath.Dir(path), target)
+		}
+		path = target
+	}
+	return false
+}
+
 // writeOutput replaces a regular file atomically, also through a symbolic link, and streams to anything else.
 func writeOutput(path string, writeContent func(*os.File) error) error {
 	if path == standardStreamPath {
 		return writeContent(os.Stdout)
 	}
-	if !descriptorPathPattern.MatchString(path) {
+	if !namesDescriptor(path) {
 		if target, err := filepath.EvalSymlinks(path); err == nil {
 			path = target
 		}
