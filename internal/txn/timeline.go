@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/txn/lock"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
@@ -172,7 +173,18 @@ func (r *phaseRecorder) recordEnd(c *transaction, state api.TransactionState) {
 	for _, duration := range t.durations {
 		total += duration
 	}
+	r.countPhases(t, metrics.PhaseIdleMicroseconds)
 	if total >= slowDuration {
+		r.countPhases(t, metrics.SlowPhaseIdleMicroseconds)
 		r.logSlowTransaction(c, state, total)
+	}
+}
+
+// countPhases adds the durations of t to the consecutive counters from firstEvent.
+func (r *phaseRecorder) countPhases(t *timeline, firstEvent metrics.Event) {
+	for index, duration := range t.durations {
+		if duration > 0 {
+			r.leader.Metrics.Add(firstEvent+metrics.Event(index), duration.Microseconds())
+		}
 	}
 }

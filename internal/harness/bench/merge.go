@@ -67,6 +67,7 @@ func addSeries(merged, series []Interval) []Interval {
 		sum := &merged[index]
 		sum.addPaymentFigures(point.PaymentFigures)
 		sum.Histogram.MergeSamples(point.Histogram)
+		sum.Steps = addStepSums(sum.Steps, point.Steps)
 		sum.SwitchCount += point.SwitchCount
 		sum.ServerCores = max(sum.ServerCores, point.ServerCores)
 		sum.MemoryMegabytes = max(sum.MemoryMegabytes, point.MemoryMegabytes)

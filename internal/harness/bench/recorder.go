@@ -47,6 +47,8 @@ type recorder struct {
 	failedCount, unknownCount, shedCount, refusedCount, lateCount, goodputCount atomic.Int64
 	maxArrivalDelay                                                             atomic.Int64
 	firstError                                                                  atomic.Pointer[string]
+	// steps is filled only for the intervals of a paymentLoad.
+	steps stepRecorder
 }
 
 func newRecorder() *recorder {
@@ -132,6 +134,7 @@ func (h *Harness) startPayments(ctx context.Context, data *dataSet, store worklo
 		load.mutex.RLock()
 		defer load.mutex.RUnlock()
 		load.interval.recordSample(sample)
+		load.interval.steps.recordSample(sample)
 	}
 	load.stopRunner = h.startTask(ctx, func(ctx context.Context) { h.runWorkload(ctx, store, load.stream, options) })
 	return load

@@ -13,6 +13,7 @@ import (
 type Interval struct {
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
 	PaymentFigures
+	Steps []StepSums `json:"steps,omitempty"`
 	// SwitchCount is cumulative.
 	SwitchCount int64   `json:"switch_count"`
 	ServerCores float64 `json:"server_cores"`
@@ -50,6 +51,7 @@ func (h *Harness) recordSeries(ctx context.Context, load *paymentLoad, previous 
 		point := Interval{
 			ElapsedSeconds:     roundFigure(time.Since(startTime).Seconds()),
 			PaymentFigures:     samples.getFigures(),
+			Steps:              samples.steps.listSums(),
 			SwitchCount:        h.switches.pauses.GetSummary().Count,
 			DirectoryMegabytes: convertToMegabytes(h.measureDirectoryBytes()),
 		}

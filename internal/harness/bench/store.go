@@ -59,17 +59,21 @@ func (s store) InsertRows(ctx context.Context, rows []workload.Row) error {
 func (s store) ExecutePayment(ctx context.Context, request workload.Request) error {
 	database := s.getClient(request)
 	return forceOutcome(ctx, database, database.Run(ctx, func(txn *client.Txn) error {
-		startTime := time.Now()
-		err := s.executeAttempt(ctx, txn, request)
+		attempt := workload.Attempt{StartTime: time.Now()}
+		err := s.executeAttempt(ctx, txn, request, &attempt)
+		if request.LastAttempt != nil {
+			*request.LastAttempt = attempt
+		}
 		if err != nil && s.tracer != nil {
-			s.tracer.traceAttempt(ctx, startTime, err, request.PayerKey, request.PayeeKey)
+			s.tracer.traceAttempt(ctx, attempt.StartTime, err, request.PayerKey, request.PayeeKey)
 		}
 		return err
 	}))
 }
 
-func (s store) executeAttempt(ctx context.Context, txn *client.Txn, request workload.Request) error {
+func (s store) executeAttempt(ctx context.Context, txn *client.Txn, request workload.Request, attempt *workload.Attempt) error {
 	if s.isOneShot {
+		attempt.CommitTime = attempt.StartTime
 		return txn.Commit(ctx,
 			client.Insert(request.Ledger.Key, request.Ledger.Value),
 			client.AddWithFloor(request.PayerKey, -request.Amount, 0),
@@ -78,6 +82,7 @@ func (s store) executeAttempt(ctx context.Context, txn *client.Txn, request work
 	if err := ExecuteStatements(ctx, txn, request); err != nil {
 		return err
 	}
+	attempt.CommitTime = time.Now()
 	return txn.Commit(ctx)
 }
 

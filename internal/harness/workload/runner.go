@@ -39,7 +39,9 @@ type Sample struct {
 	Latency time.Duration
 	// ArrivalDelay is the part of Latency before the driver called the store.
 	ArrivalDelay time.Duration
-	Err          error
+	// LastAttempt is zero if the store does not report it.
+	LastAttempt Attempt
+	Err         error
 }
 
 // RunOptions configures Run.
@@ -168,11 +170,11 @@ func (r *runner) executePayment(ctx context.Context, arrival arrival, rate float
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.Timeout)
 	defer cancel()
 	request := r.stream.IssueRequest(cmp.Or(r.ReferenceRate, rate*float64(r.ProcessCount)))
-	request.ClientIndex = arrival.clientIndex
+	request.ClientIndex, request.LastAttempt = arrival.clientIndex, &Attempt{}
 	delay := time.Since(arrival.time)
 	err := r.store.ExecutePayment(ctx, request)
 	if err != nil {
 		r.stream.RecordFailure(request.Payment, err)
 	}
-	r.RecordSample(Sample{Payment: request.Payment, ArrivalTime: arrival.time, ArrivalDelay: delay, Latency: time.Since(arrival.time), Err: err})
+	r.RecordSample(Sample{Payment: request.Payment, ArrivalTime: arrival.time, ArrivalDelay: delay, Latency: time.Since(arrival.time), LastAttempt: *request.LastAttempt, Err: err})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -33,7 +34,12 @@ type Request struct {
 	IsHotPayee bool
 	// ClientIndex is the simulated client that sends the payment, below RunOptions.ClientCount.
 	ClientIndex int
+	// LastAttempt, if not nil, may be filled in by the store.
+	LastAttempt *Attempt
 }
+
+// Attempt holds the times at which one attempt of a payment began its statements and its commit.
+type Attempt struct{ StartTime, CommitTime time.Time }
 
 // Store is a database under test. It must be safe for concurrent use.
 type Store interface {

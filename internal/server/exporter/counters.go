@@ -22,6 +22,15 @@ func newLabeledCounter(name, help, label string, events map[string]string) count
 	return family
 }
 
+// newPhaseCounter takes the common prefix of the events of a transaction's phases.
+func newPhaseCounter(name, help, eventPrefix string) counterFamily {
+	events := map[string]string{}
+	for _, phase := range []string{"admission", "queue", "lock_wait", "execution", "idle", "replication"} {
+		events[phase] = eventPrefix + phase + microsecondsSuffix
+	}
+	return newLabeledCounter(name, help, "phase", events)
+}
+
 var counterFamilies = []counterFamily{
 	newLabeledCounter("commits_total", "Commit requests that succeeded here as leader. A transaction on several partitions prepares on each.", "kind",
 		map[string]string{"single_partition": "commits", "prepare": "prepares", "read_only": "read_only_commits"}),
@@ -38,6 +47,8 @@ var counterFamilies = []counterFamily{
 	newCounter("busy_key_refusals_total", "Transactions aborted because they would have waited too long for a lock.", "busy_key_refusals"),
 	newCounter("requests_late_total", "Requests dropped because their deadline had passed.", "requests_late"),
 	newCounter("slow_transactions_total", "Transactions that took 100 ms or more, once per partition.", "slow_transactions"),
+	newPhaseCounter("transaction_phase_seconds_total", "Time that ended transactions spent in each phase, once per partition.", "phase_"),
+	newPhaseCounter("slow_transaction_phase_seconds_total", "The part of that time in transactions that took 100 ms or more.", "slow_phase_"),
 	newCounter("admission_saturated_seconds_total", "Time in which an event loop had no free permit, summed over the loops.", "saturated_microseconds"),
 	newCounter("early_lock_releases_total", "Committed transactions that passed a lock to the next writer before their outcome was applied.", "early_lock_releases"),
 	newCounter("lock_escalations_total", "Times that a transaction's read locks were merged into a range lock.", "lock_escalations"),
