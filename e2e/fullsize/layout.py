@@ -18,7 +18,7 @@ PHASES = {
 
 @dataclasses.dataclass
 class Layout:
-    """Machines are numbered from 0: the servers, the drivers, the feed readers, and one operator."""
+    """Machines are numbered from 0: the servers by zone, the drivers, the feed readers, and one operator."""
 
     host_format: str
     server_count: int
@@ -40,6 +40,13 @@ class Layout:
             index -= count
         return "operator", index
 
+    def get_zone(self, index: int) -> int:
+        return index * ZONE_COUNT // self.server_count
+
+    def list_counterparts(self, index: int) -> list[int]:
+        """Returns one server of each zone, beginning with index if that is a server."""
+        return [(index + offset * self.server_count // ZONE_COUNT) % self.server_count for offset in range(ZONE_COUNT)]
+
     def list_node_ids(self, index: int) -> range:
         return range(index * self.nodes_per_server + 1, (index + 1) * self.nodes_per_server + 1)
 
@@ -54,7 +61,7 @@ class Layout:
         return self.format_node_address(node_id, 8400)
 
     def format_bare_address(self, index: int) -> str:
-        return self.format_address(index % self.server_count, 9400)
+        return self.format_address(index, 9400)
 
 
 def read_layout(path: pathlib.Path) -> Layout:

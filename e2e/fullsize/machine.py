@@ -33,7 +33,7 @@ class Machine:
         self.node_ids = self.layout.list_node_ids(self.index) if self.role == "server" else range(0)
         self.work_directory: pathlib.Path = arguments.work_directory
         self.binary = str(arguments.binary_directory / "handoffdb")
-        first_nodes = (self.layout.list_node_ids((self.index + offset) % self.layout.server_count)[0] for offset in range(ZONE_COUNT))
+        first_nodes = (self.layout.list_node_ids(index)[0] for index in self.layout.list_counterparts(self.index))
         self.endpoints = "--endpoints=" + ",".join(map(self.layout.format_node_address, first_nodes))
 
     def start_process(self, name: str, *command: object, **environment: str) -> subprocess.Popen[bytes]:
@@ -69,7 +69,7 @@ class Machine:
         self.work_directory.mkdir(parents=True, exist_ok=True)
         if self.role == "server":
             (self.work_directory / "nodes.txt").write_text("".join(
-                f"{node_id}={layout.format_node_address(node_id)}@zone{index % ZONE_COUNT}\n"
+                f"{node_id}={layout.format_node_address(node_id)}@zone{layout.get_zone(index)}\n"
                 for index in range(layout.server_count) for node_id in layout.list_node_ids(index)))
             partition_count = layout.server_count * layout.nodes_per_server * PARTITIONS_PER_NODE
             (self.work_directory / "split-keys.txt").write_bytes(subprocess.check_output([self.binary, "bench", "split-keys", f"--partitions={partition_count}"]))
@@ -78,7 +78,7 @@ class Machine:
                 self.start_node(node_id)
             self.start_process(
                 "bare", self.arguments.binary_directory / "bare", "serve", ":" + layout.format_bare_address(self.index).split(":")[1],
-                self.arguments.data_directory / "bare", layout.format_bare_address(self.index + 1), layout.format_bare_address(self.index + 2))
+                self.arguments.data_directory / "bare", *map(layout.format_bare_address, layout.list_counterparts(self.index)[1:]))
         self.start_process("sampler", sys.executable, *sys.argv[:-1], "sample")
         return 0
 
@@ -119,7 +119,7 @@ class Machine:
             self.sleep_until(PHASES["storm"] - PROFILE_SECONDS - SERIES_SECONDS)
             address = self.layout.format_http_address(self.node_ids[0])
             urllib.request.urlretrieve(f"http://{address}/debug/pprof/profile?seconds={PROFILE_SECONDS}", self.work_directory / "cpu.prof")
-        self.sleep_until(PHASES[f"restart {self.index % ZONE_COUNT}"] + DRAIN_SECONDS)
+        self.sleep_until(PHASES[f"restart {self.layout.get_zone(self.index)}"] + DRAIN_SECONDS)
         with concurrent.futures.ThreadPoolExecutor(len(self.node_ids)) as pool:
             list(pool.map(self.restart_node, self.node_ids))
         return 0

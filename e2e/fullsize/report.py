@@ -203,7 +203,7 @@ def list_completion_rows() -> Iterator[list[object]]:
     yield list_event_row("load", "load", (-3600, 0), "seconds", 0)
     for zone in range(ZONE_COUNT):
         start, end = windows[f"restart {zone}"]
-        members, restart = servers[zone::ZONE_COUNT], (start + DRAIN_SECONDS, end)
+        members, restart = [index for index in servers if layout.get_zone(index) == zone], (start + DRAIN_SECONDS, end)
         yield list_gauge_row(f"zone {zone}: no leaders", members, (start, restart[0]), lambda gauges: gauges.get("leaders"))
         yield list_event_row(f"zone {zone}: exited", "stopped", restart, "time", restart[0])
         yield list_gauge_row(f"zone {zone}: recovered", members, restart, is_recovering)
