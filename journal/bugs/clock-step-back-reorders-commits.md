@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Cost.** Nine bytes per ping. Released nodes ignore the field.
 
 **Test.** `TestClientKeepsItsOrderAfterAllClocksStepBack` in `sim/feed`, with and without a restart of all nodes. A model tester found that a cluster of one or two nodes, which has no median, recorded no peak; see `TestSmallClusterKeepsOrderAfterClocksStepBack`.
+
+**A gap.** Another model tester reordered two commits by 3.9 s with one node of three down and the others restarted. Two new processes have no median, and recorded no peak. Any two clocks now do, since the lower one bounds it. `TestTwoNewProcessesRecordPeakOfLowerClock` fails without that.

@@ -150,8 +150,8 @@ func (c *Clock) UpdateMedian() {
 		reference = c.reference.Load()
 	}
 	c.reference.Store(reference)
-	// A larger cluster's time is unconfirmed without a median. A timestamp until the next update can be later.
-	if len(origins) >= min(c.nodeCount, minClockCount) {
+	// Only a second clock bounds one that is ahead. A timestamp until the next update can be later.
+	if len(origins) > 1 || c.nodeCount == 1 {
 		c.Peak.RecordTimestamp(c.GetTime() + int64(2*MaxOffset))
 	}
 }
