@@ -49,14 +49,20 @@ func (p *planner) planGrowth() {
 	}
 }
 
-// selectAddedNodes returns those of nodes that get the next replicas, or nil to wait.
+// selectAddedNodes returns those of nodes that get the next replicas, or nil to wait. A drained node may
+// stop at any time, so it is selected only while the drained ones stay a minority of the policy's count.
 func (p *planner) selectAddedNodes(nodes []*node, part *partition) []*node {
 	spares := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return part.HasReplica(n.ID) })
-	if len(part.replicas)+len(spares) < part.voterCount {
+	maxDrainedCount := part.voterCount / 2
+	unusableCount := max(countDrainedNodes(spares)-max(maxDrainedCount-countDrainedNodes(part.replicas), 0), 0)
+	if len(part.replicas)+len(spares)-unusableCount < part.voterCount {
 		return nil
 	}
 	replicas := slices.Clone(part.replicas)
 	for range p.countChangedReplicas(part) {
+		if countDrainedNodes(replicas) >= maxDrainedCount {
+			spares = slices.DeleteFunc(spares, func(n *node) bool { return n.IsDraining })
+		}
 		to := p.selectDestination(spares, part, replicas)
 		if to == nil || p.awaitsBetterNode(part, to, replicas) {
 			return nil
@@ -64,6 +70,15 @@ func (p *planner) selectAddedNodes(nodes []*node, part *partition) []*node {
 		replicas = append(replicas, to)
 	}
 	return replicas[len(part.replicas):]
+}
+
+func countDrainedNodes(nodes []*node) (count int) {
+	for _, n := range nodes {
+		if n.IsDraining {
+			count++
+		}
+	}
+	return count
 }
 
 // awaitsBetterNode reports whether a node that is only restarting, drained or stalled obeys the policy beside
@@ -83,7 +98,7 @@ func (p *planner) planShrinkage() {
 			continue
 		}
 		removed, remaining := p.selectRemovedNodes(part, p.selectSurplusReplica(part, part.replicas))
-		if undrained := slices.DeleteFunc(slices.Clone(remaining), func(n *node) bool { return n.IsDraining }); len(undrained) > len(remaining)/2 {
+		if 2*countDrainedNodes(remaining) < len(remaining) {
 			p.addRemoval(part, removed[0])
 		}
 	}

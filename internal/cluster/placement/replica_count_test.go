@@ -50,3 +50,13 @@ func TestShrinkageKeepsMajorityOnUndrainedNodes(t *testing.T) {
 	m.drainNode(5)
 	require.Empty(t, m.listPlannedActions(ActionRemoveReplica))
 }
+
+func TestGrowthKeepsMajorityOnUndrainedNodes(t *testing.T) {
+	m := newReplicaCountModel(t, 5, 1, 2, 3)
+	for _, id := range []uint64{2, 4, 5} {
+		m.drainNode(id)
+	}
+	require.Empty(t, m.listPlannedActions(ActionAddReplica))
+	m.addNode("")
+	require.Len(t, m.listPlannedActions(ActionAddReplica), 1)
+}
