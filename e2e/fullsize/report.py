@@ -194,7 +194,7 @@ def list_completion_rows() -> Iterator[list[object]]:
         return list_completion_row(name, window, times, origin)
 
     def is_recovering(gauges: Record) -> object:
-        return not gauges or gauges['replicas{state="recovering"}']
+        return gauges.get('replicas{state="recovering"}', True)
 
     def has_absent_replicas(gauges: Record) -> object:
         return gauges.get("partitions_with_learners") or gauges.get("lagging_followers")
@@ -209,7 +209,7 @@ def list_completion_rows() -> Iterator[list[object]]:
         yield list_gauge_row(f"zone {zone}: recovered", members, restart, is_recovering)
         yield list_gauge_row(f"zone {zone}: followers current", servers, restart, has_absent_replicas)
     for fault, recovery in ("crash", "crash return"), ("zone loss", "zone return"):
-        yield list_gauge_row(f"{fault}: all leaders known", servers, windows[fault], lambda gauges: gauges.get("ready") and gauges["leaderless_replicas"])
+        yield list_gauge_row(f"{fault}: all leaders known", servers, windows[fault], lambda gauges: gauges.get("ready") and gauges.get("leaderless_replicas"))
         yield list_gauge_row(f"{recovery}: recovered", servers, windows[recovery], is_recovering)
         yield list_gauge_row(f"{recovery}: followers current", servers, windows[recovery], has_absent_replicas)
     yield list_event_row("verify", "verify", (PHASES["end"], 3600), "seconds", 0)
