@@ -5,14 +5,15 @@ import json
 import pathlib
 
 ZONE_COUNT = 3
+LOST_ZONE = 0
 PARTITIONS_PER_NODE = 50
 SERIES_SECONDS = 5
 # A zone is drained at the start of its phase, and gets SIGTERM this much later.
 DRAIN_SECONDS = 8
 # Each phase lasts from its offset in seconds until the next one.
 PHASES = {
-    "steady": 0, "storm": 50, "large transaction": 90, "restart 0": 170, "restart 1": 210, "restart 2": 250,
-    "crash": 290, "crash return": 305, "zone loss": 325, "zone return": 350, "end": 400,
+    "steady": 0, "large transaction": 50, "storm": 155, "restart 0": 200, "restart 1": 240, "restart 2": 280,
+    "crash": 320, "crash return": 335, "zone loss": 355, "zone return": 380, "end": 420,
 }
 
 

@@ -116,7 +116,7 @@ class Machine:
     def run_server(self) -> int:
         (self.work_directory / "fast-time").write_text(str(self.arguments.start_time + PHASES["restart 0"] - 1))
         if self.index % 10 == 0:
-            self.sleep_until(PHASES["storm"] - PROFILE_SECONDS - SERIES_SECONDS)
+            self.sleep_until(PHASES["large transaction"] - PROFILE_SECONDS - SERIES_SECONDS)
             address = self.layout.format_http_address(self.node_ids[0])
             urllib.request.urlretrieve(f"http://{address}/debug/pprof/profile?seconds={PROFILE_SECONDS}", self.work_directory / "cpu.prof")
         self.sleep_until(PHASES[f"restart {self.layout.get_zone(self.index)}"] + DRAIN_SECONDS)

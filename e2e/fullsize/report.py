@@ -16,7 +16,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from layout import DRAIN_SECONDS, PHASES, SERIES_SECONDS, ZONE_COUNT, read_layout
+from layout import DRAIN_SECONDS, LOST_ZONE, PHASES, SERIES_SECONDS, ZONE_COUNT, read_layout
 
 Record = dict[str, Any]
 Sums = collections.defaultdict[str, float]
@@ -208,8 +208,9 @@ def list_completion_rows() -> Iterator[list[object]]:
         yield list_event_row(f"zone {zone}: exited", "stopped", restart, "time", restart[0])
         yield list_gauge_row(f"zone {zone}: recovered", members, restart, is_recovering)
         yield list_gauge_row(f"zone {zone}: followers current", servers, restart, has_absent_replicas)
-    for fault, recovery in ("crash", "crash return"), ("zone loss", "zone return"):
-        yield list_gauge_row(f"{fault}: all leaders known", servers, windows[fault], lambda gauges: gauges.get("ready") and gauges.get("leaderless_replicas"))
+    survivors = [index for index in servers if layout.get_zone(index) != LOST_ZONE]
+    for fault, recovery, observers in ("crash", "crash return", servers), ("zone loss", "zone return", survivors):
+        yield list_gauge_row(f"{fault}: all leaders known", observers, windows[fault], lambda gauges: gauges.get("ready") and gauges.get("leaderless_replicas"))
         yield list_gauge_row(f"{recovery}: recovered", servers, windows[recovery], is_recovering)
         yield list_gauge_row(f"{recovery}: followers current", servers, windows[recovery], has_absent_replicas)
     yield list_event_row("verify", "verify", (PHASES["end"], 3600), "seconds", 0)

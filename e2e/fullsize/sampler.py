@@ -1,6 +1,7 @@
 """Records the use of one machine and the metrics of its nodes, as JSON lines."""
 
 import contextlib
+import http.client
 import json
 import os
 import pathlib
@@ -22,7 +23,7 @@ def fetch_metrics(address: str) -> dict[str, float]:
     try:
         with urllib.request.urlopen(f"http://{address}/metrics", timeout=1) as response:
             return {name: float(value) for name, value in re.findall(r"^handoffdb_(\S+) (\S+)$", response.read().decode(), re.M)}
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return {}
 
 
