@@ -1,5 +1,6 @@
 // Package volume hides the differences between file systems: how they report a lack of
-// space, whether they can sync a directory, and whether a signal interrupts a sync.
+// space, whether they can sync a directory, and whether a signal interrupts a sync. A goroutine
+// that waits for a read or a sync of one of its files leaves its processor to the others.
 package volume
 
 import (
@@ -91,27 +92,35 @@ func computeUsage(statistics *syscall.Statfs_t) vfs.DiskUsage {
 	return usage
 }
 
+func (s systemFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return filePath(name).wrapFile(s.FS.Open(name, options...))
+}
+
 func (s systemFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(s.FS.Create(name, category))
+	return filePath(name).wrapFile(s.FS.Create(name, category))
 }
 
 func (s systemFiles) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return wrapFile(s.FS.OpenReadWrite(name, category, options...))
+	return filePath(name).wrapFile(s.FS.OpenReadWrite(name, category, options...))
 }
 
 func (s systemFiles) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(s.FS.ReuseForWrite(oldName, newName, category))
+	return filePath(newName).wrapFile(s.FS.ReuseForWrite(oldName, newName, category))
 }
 
-// uninterruptedFile repeats the system calls that package vfs makes without the standard library.
+// uninterruptedFile repeats the system calls that are made without the standard library.
 type uninterruptedFile struct{ vfs.File }
 
-func wrapFile(file vfs.File, err error) (vfs.File, error) {
+type filePath string
+
+func (p filePath) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return uninterruptedFile{file}, nil
+	return uninterruptedFile{newBlockingFile(file, string(p))}, nil
 }
+
+func (f uninterruptedFile) Sync() error { return retryInterrupted(f.File.Sync) }
 
 func (f uninterruptedFile) SyncData() error { return retryInterrupted(f.File.SyncData) }
 
