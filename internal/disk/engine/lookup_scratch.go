@@ -10,7 +10,6 @@ import (
 // lookupScratch is the memory of one lookup in a table.
 type lookupScratch struct {
 	buffers block.BufferPool
-	index   colblk.IndexIter
 	rows    colblk.DataBlockIter
 	// externalValues sets isExternal when rows reaches a value outside its block.
 	externalValues block.GetInternalValueForPrefixAndValueHandler

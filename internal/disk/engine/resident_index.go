@@ -4,104 +4,81 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
-
-	"github.com/handoffdb/handoffdb/internal/util/hardware"
 )
 
-// maxPrefetchedIndexBytes is twice the usual size of an index block. A binary search of a larger
-// one visits too few of its cache lines to load them all.
-const maxPrefetchedIndexBytes = 8 << 10
-
-// residentIndex finds a key's data block in a table whose index blocks stay in memory. An iterator
-// would look up each block in the cache, and miss the CPU's cache at each step of its searches.
+// residentIndex finds a key's data block in memory. It takes a fifth of the size of the table's own
+// index blocks, which have each key in full.
 type residentIndex struct {
-	// root has one row per leaf. It is unused if the table has one level of index.
-	root   indexBlock
-	leaves []indexBlock
-	// dataBlocks verifies checksums and decompresses, but has no cache.
-	dataBlocks block.Reader
-	schema     *colblk.KeySchema
+	// blocks holds the extent of each data block with its trailer. Its nodes lie in memory, outside Go's heap.
+	blocks separatorTree
+	memory block.Value
+	// source verifies checksums and decompresses, but has no cache.
+	source *block.Reader
+	schema *colblk.KeySchema
 	// decodeBlock is bound once, to spare an allocation.
 	decodeBlock func(*block.Metadata, []byte) error
 }
 
-type indexBlock struct {
-	decoder colblk.IndexBlockDecoder
-	// data belongs to buffer.
-	data   []byte
-	buffer block.BufferHandle
-}
-
-// loadResidentIndex requires a columnar table, and returns an index that must be closed even after an error.
-func loadResidentIndex(reader *sstable.Reader, layout *sstable.Layout, schema *colblk.KeySchema, options block.ReaderOptions) (*residentIndex, error) {
-	x := &residentIndex{leaves: make([]indexBlock, len(layout.Index)), schema: schema}
+// loadResidentIndex requires a columnar table.
+func loadResidentIndex(source *block.Reader, layout *sstable.Layout, schema *colblk.KeySchema) (*residentIndex, error) {
+	var builder separatorTreeBuilder
+	for _, handle := range layout.Index {
+		if err := copyIndexBlock(source, handle, &builder); err != nil {
+			return nil, err
+		}
+	}
+	x := &residentIndex{blocks: builder.finishTree(), source: source, schema: schema}
+	x.memory = block.Alloc(len(x.blocks.nodes), nil)
+	x.blocks.nodes = append(x.memory.BlockData()[:0], x.blocks.nodes...)
 	x.decodeBlock = func(metadata *block.Metadata, data []byte) error {
 		return colblk.InitDataBlockMetadata(schema, metadata, data)
 	}
-	source := reader.BlockReader()
-	options.CacheOpts.CacheHandle = nil
-	x.dataBlocks.Init(source.Readable(), options, source.ChecksumType())
-	var err error
-	if len(x.leaves) > 1 {
-		err = x.root.loadBlock(source, layout.TopIndex)
-	}
-	for index, handle := range layout.Index {
-		err = errors.Join(err, x.leaves[index].loadBlock(source, handle))
-	}
-	if err == nil && len(x.leaves) == 0 {
-		err = fmt.Errorf("table %s has no index block", source.FileNum())
-	}
-	return x, err
+	return x, nil
 }
 
-func (b *indexBlock) loadBlock(source *block.Reader, handle block.Handle) (err error) {
-	if b.buffer, err = source.Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.SSTableIndex, colblk.InitIndexBlockMetadata); err == nil {
-		b.data = b.buffer.BlockData()
-		b.decoder.Init(b.data)
+func copyIndexBlock(source *block.Reader, handle block.Handle, builder *separatorTreeBuilder) error {
+	buffer, err := source.Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.SSTableIndex, colblk.InitIndexBlockMetadata)
+	if err != nil {
+		return err
 	}
-	return err
+	var iterator colblk.IndexIter
+	err = iterator.InitHandle(pebble.DefaultComparer, buffer, sstable.NoTransforms)
+	for hasRow := err == nil && iterator.First(); hasRow && err == nil; hasRow = iterator.Next() {
+		var data block.HandleWithProperties
+		data, err = iterator.BlockHandleWithProperties()
+		builder.addEntry(iterator.Separator(), extent{data.Offset, data.Length + block.TrailerLen})
+	}
+	return errors.Join(err, iterator.Close())
 }
 
-func (x *residentIndex) close() {
-	x.root.buffer.Release()
-	for index := range x.leaves {
-		x.leaves[index].buffer.Release()
+func (x *residentIndex) close() { x.memory.Release() }
+
+// measureBlocks returns the size of the data blocks that may have keys of span. All end at dataBytes.
+func (x *residentIndex) measureBlocks(span Span, dataBytes uint64) uint64 {
+	first, found := x.blocks.seekKey(span.Start)
+	if !found {
+		return 0
 	}
+	if last, found := x.blocks.seekKey(span.End); found {
+		return last.offset + last.length - first.offset
+	}
+	return dataBytes - first.offset
 }
 
-// seekKey moves iterator to the row of the only block that can hold the newest version of key, if there is one.
-func (b *indexBlock) seekKey(iterator *colblk.IndexIter, key []byte) (found bool) {
-	if len(b.data) <= maxPrefetchedIndexBytes {
-		hardware.PrefetchBytes(b.data)
-	}
-	iterator.InitWithDecoder(pebble.DefaultComparer, &b.decoder, sstable.NoTransforms)
-	return iterator.SeekGE(key)
-}
-
-// readRow reads one data block at most.
+// readRow reads the only data block that can hold the newest version of key, if there is one.
 func (x *residentIndex) readRow(ctx context.Context, key []byte, scratch *lookupScratch) (row storedRow, err error) {
-	leaf := &x.leaves[0]
-	if len(x.leaves) > 1 {
-		if !x.root.seekKey(&scratch.index, key) {
-			return row, nil
-		}
-		leaf = &x.leaves[scratch.index.RowIndex()]
-	}
-	if !leaf.seekKey(&scratch.index, key) {
+	target, found := x.blocks.seekKey(key)
+	if !found {
 		return row, nil
 	}
-	handle, err := scratch.index.BlockHandleWithProperties()
-	if err != nil {
-		return row, err
-	}
-	buffer, err := x.dataBlocks.Read(ctx, block.ReadEnv{BufferPool: &scratch.buffers}, nil, handle.Handle, blockkind.SSTableData, x.decodeBlock)
+	handle := block.Handle{Offset: target.offset, Length: target.length - block.TrailerLen}
+	buffer, err := x.source.Read(ctx, block.ReadEnv{BufferPool: &scratch.buffers}, nil, handle, blockkind.SSTableData, x.decodeBlock)
 	if err != nil {
 		return row, err
 	}

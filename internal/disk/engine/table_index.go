@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math"
 	"runtime"
 	"slices"
 	"sort"
@@ -23,12 +22,12 @@ const maxOpenedTableCount = 64
 
 // indexedTable is a table's key range, and its reader or nil.
 type indexedTable struct {
-	Span
-	reader *tableReader
 	// filter and hasDeletedSpans repeat fields of reader, so that a lookup need not load those.
 	filter          tableFilter
 	hasDeletedSpans bool
-	fileBytes       uint64
+	Span
+	reader    *tableReader
+	fileBytes uint64
 }
 
 // tableSet is the tables of the database at one time.
@@ -37,6 +36,10 @@ type tableSet struct {
 	mutex sync.RWMutex
 	// layers is newest first. The tables of each ascend, and are disjoint.
 	layers [][]indexedTable
+	// intervals divides the keys at the ends of all tables. It maps each interval to the part of
+	// candidates with the tables that overlap it, newest first, so one search serves all layers.
+	intervals  separatorTree
+	candidates []*indexedTable
 }
 
 // tableIndex answers point reads from the database's tables, with one probe of a filter
@@ -53,8 +56,6 @@ type tableIndex struct {
 	fileSystem    vfs.FS
 	options       *PebbleOptions
 	readerOptions sstable.ReaderOptions
-	// metadata holds the readers' indexes and filters. refresh bounds it, not evictions.
-	metadata      *pebble.Cache
 	scratches     scratchPool
 	current       atomic.Pointer[tableSet]
 	residentBytes atomic.Int64
@@ -67,7 +68,7 @@ type tableIndex struct {
 func newTableIndex(database *pebble.DB, directory string, databaseOptions *pebble.Options, options *PebbleOptions) *tableIndex {
 	index := &tableIndex{
 		database: database, directory: directory, fileSystem: databaseOptions.FS, options: options,
-		readerOptions: databaseOptions.MakeReaderOptions(), metadata: pebble.NewCache(math.MaxInt64 / 2), scratches: make(scratchPool, runtime.GOMAXPROCS(0)),
+		readerOptions: databaseOptions.MakeReaderOptions(), scratches: make(scratchPool, runtime.GOMAXPROCS(0)),
 	}
 	// A block.Reader calls it after a slow read, and has no default.
 	index.readerOptions.LoggerAndTracer = pebbleLogger{options}
@@ -78,7 +79,6 @@ func newTableIndex(database *pebble.DB, directory string, databaseOptions *pebbl
 // close requires that no other call runs or follows.
 func (x *tableIndex) close() {
 	x.replaceSet(&tableSet{}, nil)
-	x.metadata.Unref()
 	for len(x.scratches) > 0 {
 		(<-x.scratches).buffers.Release()
 	}
@@ -122,9 +122,7 @@ func (x *tableIndex) estimateSize(span Span) (byteCount uint64) {
 // sampleDeletions returns the range deletions of a table, and a sample of its deleted keys
 // that includes the first and the last. It reads the whole file.
 func (x *tableIndex) sampleDeletions(info *pebble.SSTableInfo) ([][]byte, deletedSpans, error) {
-	cache := pebble.NewCache(0)
-	defer cache.Unref()
-	reader, err := openTableReader(x.fileSystem, x.getPath(info), info, x.readerOptions, cache, false)
+	reader, err := openTableReader(x.fileSystem, x.getPath(info), info, x.readerOptions, false)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -136,7 +134,7 @@ func (x *tableIndex) getPath(info *pebble.SSTableInfo) string {
 	return x.fileSystem.PathJoin(x.directory, info.BackingSSTNum.String()+".sst")
 }
 
-// candidateTable is a table whose range contains a key, and that key's line of its filter.
+// candidateTable is a table whose range may contain a key, and that key's line of its filter.
 type candidateTable struct {
 	table *indexedTable
 	line  filterLine
@@ -158,22 +156,21 @@ func prefetchFilterLines(candidates []candidateTable) (sum byte) {
 func (x *tableIndex) lookUpKey(ctx context.Context, key []byte) (value []byte, result lookupResult) {
 	set := x.acquireSet()
 	defer set.mutex.RUnlock()
-	const usualLayerCount = 32
+	const usualLayerCount = 48
+	interval, _ := set.intervals.seekKey(key)
 	hash, candidates := hashFilterKey(key), make([]candidateTable, 0, usualLayerCount)
-	for _, layer := range set.layers {
-		if index := countTablesBefore(layer, key); index < len(layer) && bytes.Compare(layer[index].Start, key) <= 0 {
-			candidates = append(candidates, candidateTable{&layer[index], layer[index].filter.selectLine(hash)})
-		}
+	for _, table := range set.candidates[interval.offset:][:interval.length] {
+		candidates = append(candidates, candidateTable{table, table.filter.selectLine(hash)})
 	}
 	prefetchFilterLines(candidates)
 	for _, candidate := range candidates {
 		table := candidate.table
+		mayContain := table.filter.mayContain(candidate.line, hash)
+		if !mayContain && !table.hasDeletedSpans || bytes.Compare(key, table.Start) < 0 || bytes.Compare(key, table.End) >= 0 {
+			continue
+		}
 		if table.reader == nil {
 			return nil, lookupUnsupported
-		}
-		mayContain := table.filter.mayContain(candidate.line, hash)
-		if !mayContain && !table.hasDeletedSpans {
-			continue
 		}
 		value, result, err := table.reader.lookUpKey(ctx, key, mayContain, x.scratches)
 		if errors.Is(err, errNotCached) {
@@ -187,21 +184,33 @@ func (x *tableIndex) lookUpKey(ctx context.Context, key []byte) (value []byte, r
 	return nil, lookupAbsent
 }
 
-// packBounds copies the bounds of each layer next to each other, so that its search loads few cache lines.
-func (s *tableSet) packBounds() {
+// buildIntervals follows the last change of layers.
+func (s *tableSet) buildIntervals() {
+	var ends [][]byte
 	for _, layer := range s.layers {
-		byteCount := 0
 		for _, table := range layer {
-			byteCount += len(table.Start) + len(table.End)
-		}
-		packed := make([]byte, 0, byteCount)
-		for index := range layer {
-			for _, bound := range []*[]byte{&layer[index].Start, &layer[index].End} {
-				packed = append(packed, *bound...)
-				*bound = slices.Clip(packed[len(packed)-len(*bound):])
-			}
+			ends = append(ends, table.End)
 		}
 	}
+	slices.SortFunc(ends, bytes.Compare)
+	var builder separatorTreeBuilder
+	remaining, previousEnd := slices.Clone(s.layers), []byte(nil)
+	for _, end := range slices.CompactFunc(ends, bytes.Equal) {
+		offset := len(s.candidates)
+		for index, layer := range remaining {
+			if len(layer) > 0 && bytes.Equal(layer[0].End, previousEnd) {
+				layer = layer[1:]
+				remaining[index] = layer
+			}
+			// An interval includes its end, at which a second table of the layer may start.
+			for ; len(layer) > 0 && bytes.Compare(layer[0].Start, end) <= 0; layer = layer[1:] {
+				s.candidates = append(s.candidates, &layer[0])
+			}
+		}
+		builder.addEntry(end, extent{uint64(offset), uint64(len(s.candidates) - offset)})
+		previousEnd = end
+	}
+	s.intervals = builder.finishTree()
 }
 
 func countTablesBefore(layer []indexedTable, key []byte) int {
@@ -248,7 +257,7 @@ func (x *tableIndex) refresh() (hasMore bool) {
 			}
 		}
 	}
-	set.packBounds()
+	set.buildIntervals()
 	x.residentBytes.Store(residentBytes)
 	x.replaceSet(set, readers)
 	return hasMore
@@ -279,7 +288,7 @@ func (s *tableSet) insertTable(table indexedTable, firstLayer int) {
 
 // openReader returns nil if a compaction has deleted the table, and so causes another refresh.
 func (x *tableIndex) openReader(info *pebble.SSTableInfo, isResident bool) *tableReader {
-	reader, err := openTableReader(x.fileSystem, x.getPath(info), info, x.readerOptions, x.metadata, isResident)
+	reader, err := openTableReader(x.fileSystem, x.getPath(info), info, x.readerOptions, isResident)
 	if !errors.Is(err, fs.ErrNotExist) {
 		x.options.checkError("open "+x.getPath(info), err)
 	}

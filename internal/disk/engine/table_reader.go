@@ -50,15 +50,13 @@ type tableReader struct {
 	deleted         deletedSpans
 	deletionNumbers []pebble.SeqNum
 	reader          *sstable.Reader
-	options         sstable.ReaderOptions
 	// rowCount rows have rowBytes, with their values in blob files, and take dataBytes in the file.
 	rowCount, rowBytes, dataBytes uint64
 	residentBytes                 int64
 }
 
-// openTableReader opens the table at path. With isResident, it loads the index and filter
-// into metadata, which must never evict them, and which nothing else changes meanwhile.
-func openTableReader(fileSystem vfs.FS, path string, info *pebble.SSTableInfo, options sstable.ReaderOptions, metadata *pebble.Cache, isResident bool) (*tableReader, error) {
+// openTableReader opens the table at path, without a block cache. With isResident, it loads the index and filter.
+func openTableReader(fileSystem vfs.FS, path string, info *pebble.SSTableInfo, options sstable.ReaderOptions, isResident bool) (*tableReader, error) {
 	file, err := fileSystem.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
@@ -67,23 +65,20 @@ func openTableReader(fileSystem vfs.FS, path string, info *pebble.SSTableInfo, o
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	options.CacheOpts.CacheHandle, options.CacheOpts.FileNum = metadata.NewHandle(), info.BackingSSTNum
-	table := &tableReader{isResident: isResident, options: options}
+	options.CacheOpts.FileNum = info.BackingSSTNum
+	table := &tableReader{isResident: isResident}
 	if table.reader, err = sstable.NewReader(context.Background(), newTableFile(readable, file.Fd()), options); err != nil {
-		options.CacheOpts.CacheHandle.Close()
 		return nil, errors.Join(err, readable.Close())
 	}
-	previousBytes := metadata.Size()
-	schema, err := table.loadProperties()
+	schema, err := table.loadProperties(options)
 	if err := errors.Join(err, table.loadIndexAndFilter(file, readable.Size(), schema), table.loadDeletedSpans()); err != nil {
 		return nil, errors.Join(err, table.close())
 	}
-	table.residentBytes = metadata.Size() - previousBytes
 	return table, nil
 }
 
 // loadProperties returns a nil schema unless the table's blocks are columnar.
-func (t *tableReader) loadProperties() (schema *pebble.KeySchema, err error) {
+func (t *tableReader) loadProperties(options sstable.ReaderOptions) (schema *pebble.KeySchema, err error) {
 	var buffers block.BufferPool
 	buffers.Init(1)
 	defer buffers.Release()
@@ -91,7 +86,7 @@ func (t *tableReader) loadProperties() (schema *pebble.KeySchema, err error) {
 	t.rowCount = properties.NumEntries
 	const trailerBytes = 8 // Pebble counts each key's sequence number.
 	t.rowBytes, t.dataBytes = properties.RawKeySize+properties.RawValueSize-min(trailerBytes*properties.NumEntries, properties.RawKeySize), properties.DataSize
-	return t.options.KeySchemas[properties.KeySchemaName], err
+	return options.KeySchemas[properties.KeySchemaName], err
 }
 
 // estimateSize spreads rowBytes evenly over the table's blocks. One block may refer to many
@@ -104,7 +99,12 @@ func (t *tableReader) estimateSize(span Span) (byteCount uint64, err error) {
 		err = t.visitRows(span, func(key []byte, _ pebble.InternalKeyKind, valueBytes int) { byteCount += uint64(len(key) + valueBytes) })
 		return byteCount, err
 	}
-	blockBytes, err := t.reader.EstimateDiskUsage(span.getStartKey(), span.End, sstable.NoReadEnv)
+	var blockBytes uint64
+	if t.index != nil {
+		blockBytes = t.index.measureBlocks(span, t.dataBytes)
+	} else {
+		blockBytes, err = t.reader.EstimateDiskUsage(span.getStartKey(), span.End, sstable.NoReadEnv)
+	}
 	return uint64(float64(t.rowBytes) * min(float64(blockBytes)/float64(max(t.dataBytes, 1)), 1)), err
 }
 
@@ -136,7 +136,6 @@ func makeLengthRecorder[Value any](length *int, _ func(blob.InlineHandlePreface,
 	}
 }
 
-// makeIteratorOptions lets an iterator find the index in the cache, but add no block to it.
 func (t *tableReader) makeIteratorOptions(buffers *block.BufferPool) sstable.IterOptions {
 	return sstable.IterOptions{
 		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
@@ -173,7 +172,6 @@ func (t *tableReader) loadIndexAndFilter(file vfs.File, fileBytes int64, schema 
 	}
 	// They follow the data blocks, and would otherwise take one disk read per 4 KiB.
 	_ = file.Prefetch(int64(t.dataBytes), fileBytes-int64(t.dataBytes)) // only a hint
-	// Layout reads every index block through the cache.
 	layout, err := t.reader.Layout()
 	if err != nil {
 		return err
@@ -185,9 +183,12 @@ func (t *tableReader) loadIndexAndFilter(file vfs.File, fileBytes int64, schema 
 		func(*block.Metadata, []byte) error { return nil })
 	if err == nil {
 		t.filter, err = parseTableFilter(t.filterBlock.BlockData())
+		t.residentBytes = int64(len(t.filterBlock.BlockData()))
 	}
 	if err == nil && schema != nil && layout.Format.BlockColumnar() {
-		t.index, err = loadResidentIndex(t.reader, layout, schema, t.options.ReaderOptions)
+		if t.index, err = loadResidentIndex(t.reader.BlockReader(), layout, schema); err == nil {
+			t.residentBytes += int64(len(t.index.blocks.nodes))
+		}
 	}
 	return err
 }
@@ -210,10 +211,7 @@ func (t *tableReader) close() error {
 	if t.filterBlock.Release(); t.index != nil {
 		t.index.close()
 	}
-	err := t.reader.Close()
-	t.options.CacheOpts.CacheHandle.EvictFile(t.options.CacheOpts.FileNum)
-	t.options.CacheOpts.CacheHandle.Close()
-	return err
+	return t.reader.Close()
 }
 
 // lookUpKey returns a copy of the value of key if the result is lookupFound. mayContain is the filter's answer.
