@@ -95,13 +95,13 @@ func TestPointReadsFindEveryRowOfLargeTables(t *testing.T) {
 			}
 			batch.Commit()
 			engine.Flush()
-			maxLeafCount := 0
+			maxLevelCount := 0
 			for _, table := range engine.tables.current.Load().layers[0] {
 				if index := table.reader.index; index != nil {
-					maxLeafCount = max(maxLeafCount, len(index.leaves))
+					maxLevelCount = max(maxLevelCount, index.blocks.levelCount)
 				}
 			}
-			require.Equal(t, cacheBytes > 1, maxLeafCount > 1, "%d index blocks", maxLeafCount)
+			require.Equal(t, cacheBytes > 1, maxLevelCount > 1, "%d index levels", maxLevelCount)
 			for index := range rowCount + 2 {
 				value, found := engine.Get(formatKey(index))
 				if expected := index%2 == 0 && index > 0 && index < rowCount; found != expected || found && !bytes.Equal(value, formatValue(index)) {
