@@ -72,6 +72,7 @@ func newLeader(r *replica) *leader {
 	l := &leader{replica: r, worker: r.worker, term: r.log.Term, session: 1, consumptionTime: r.worker.loop.Now(), announcesCommit: true}
 	l.takeover.unservedTerms = slices.Clone(r.unservedTerms)
 	l.proposals, l.caller = r.worker.batcher.NewQueue(r.markDirty), newPartitionCaller(r.worker, r.id, l.sendAfterCopies)
+	l.proposals.SetVoters(r.descriptor.Voters)
 	l.replicator = replication.NewReplicator(l, r.log, r.worker.sendWindows, r.markDirty)
 	l.switcher = r.worker.switches.NewSwitcher(l, handoff.Replica{
 		Log: r.log, LaggingVoters: &r.lagging, Followers: &l.replicator, Wake: r.markDirty, DispatchParked: r.dispatchParked,

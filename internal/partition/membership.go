@@ -141,6 +141,7 @@ func (r *replica) applyMembershipChange(change *consensus.Change) {
 	if wasRegainingVoters {
 		r.worker.loop.Post(r.dispatchParked)
 	}
+	r.leader.proposals.SetVoters(r.descriptor.Voters)
 	r.leader.excludedID = membership.FindDepartingVoter(r.descriptor, r.group.ListPendingDescriptors()...)
 	// An earlier leader may have proposed the removal.
 	if removedID := change.GetRemovedID(); removedID != 0 {

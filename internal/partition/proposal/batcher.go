@@ -46,7 +46,9 @@ func (g *BatcherGroup) NewBatcher(loop *eventloop.Loop, window *admission.Window
 }
 
 // NewQueue returns the queue of one term. wake must schedule a call of its IsBatchDue.
-func (b *Batcher) NewQueue(wake func()) Queue { return Queue{batcher: b, wake: wake} }
+func (b *Batcher) NewQueue(wake func()) Queue {
+	return Queue{batcher: b, wake: wake, voters: allVoterSets}
+}
 
 // Tick releases the deferred outcomes, so the loop must tick after each proposal.
 func (b *Batcher) Tick() { b.deferral.tick(b) }

@@ -39,6 +39,8 @@ type Queue struct {
 	hasBatchTimer bool
 	// hasOnlyDeferredOutcomes is set while outcomeDeferral holds back unsubmitted.
 	hasOnlyDeferredOutcomes bool
+	// voters has the bit of the partition's voters, or all bits before SetVoters.
+	voters voterSets
 }
 
 type pendingProposal struct {
@@ -46,6 +48,9 @@ type pendingProposal struct {
 	applied func(storage.Effects)
 	time    time.Duration
 }
+
+// SetVoters names the nodes that receive the queue's batches.
+func (q *Queue) SetVoters(voterIDs []uint64) { q.voters = hashVoters(voterIDs) }
 
 // AddCommand proposes command, and retains it. applied may be nil.
 func (q *Queue) AddCommand(command *logpb.Command, applied func(storage.Effects)) {
@@ -162,7 +167,7 @@ func (q *Queue) ExpediteBatch() {
 // error. The leader must then step down, which its transactions see as a failover.
 func (q *Queue) SubmitBatch(unappliedBytes int, propose func([]raftlog.Entry)) error {
 	q.hasOnlyDeferredOutcomes = false
-	defer q.batcher.deferral.recordBatch(q.batcher)
+	defer q.batcher.deferral.recordBatch(q)
 	count := 0
 	for ; count < len(q.unsubmitted) && unappliedBytes < maxUnappliedBytes; count++ {
 		if len(q.unsubmitted[count].Data) > api.MaxEntryBytes {

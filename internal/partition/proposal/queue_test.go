@@ -119,3 +119,22 @@ func TestHandoffChunkDoesNotOverwriteUnsubmittedOne(t *testing.T) {
 	other.AddHandoffChunk(&logpb.HandoffChunk{Contexts: []byte("other")})
 	require.Contains(t, string(q.unsubmitted[0].Data), "first")
 }
+
+func TestCommittedOutcomeJoinsOnlyBatchToSameVoters(t *testing.T) {
+	group := &BatcherGroup{}
+	q, other := addTestQueue(group), addTestQueue(group)
+	q.SetVoters([]uint64{1, 2, 3})
+	other.completeBatch(t)
+	q.tickAfter(maxDeferringBatchInterval)
+	q.addCommittedOutcome()
+
+	other.SetVoters([]uint64{1, 4, 5})
+	other.completeBatch(t)
+	q.batcher.loop.RunTurn()
+	require.False(t, q.IsBatchDue(false), "after a batch to other voters")
+
+	other.SetVoters([]uint64{3, 1, 2})
+	other.completeBatch(t)
+	q.batcher.loop.RunTurn()
+	require.True(t, q.IsBatchDue(false), "after a batch to the same voters")
+}
