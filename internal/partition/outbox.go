@@ -12,7 +12,8 @@ import (
 // gathers the turn's Raft messages to each node in frames.
 //
 // Invariant: the messages to a node keep their order, whether or not they are in a frame. A probe
-// must arrive behind the earlier appends, and so must the request to take over.
+// must arrive behind the earlier appends, and so must the request to take over. The exception is a
+// frame of only acknowledgements and heartbeat responses, which ends a turn and takes the reply sender.
 type outbox struct {
 	network env.Network
 	// senders is in the order of their first messages.
@@ -31,6 +32,8 @@ type outbox struct {
 type peerFrame struct {
 	consensus.FrameWriter
 	nodeID uint64
+	// needsOrder is set if the frame has a leader's message.
+	needsOrder bool
 }
 
 func newOutbox(network env.Network) *outbox {
@@ -51,7 +54,7 @@ func (o *outbox) sendMessage(sender env.Sender, message proto.Message) {
 // sendToPeer is sendMessage for another node.
 func (o *outbox) sendToPeer(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
 	if frame := o.framesByNodeID[nodeID]; frame != nil && class == env.ClassData {
-		o.sendFrame(frame)
+		o.sendFrame(frame, true)
 	}
 	o.sendMessage(o.network.GetSender(nodeID, class), message)
 }
@@ -66,22 +69,29 @@ func (o *outbox) addToFrame(partitionID uint64, message *consensus.Message, enve
 	if frame.IsEmpty() {
 		o.openFrames = append(o.openFrames, frame)
 	}
+	frame.needsOrder = frame.needsOrder || message.IsFromLeader()
 	if frame.AddMessage(partitionID, message, envelope); frame.IsFull() {
-		o.sendFrame(frame)
+		o.sendFrame(frame, true)
 	}
 }
 
-func (o *outbox) sendFrame(frame *peerFrame) {
-	if !frame.IsEmpty() {
-		o.frameBody.RaftFrame = frame.TakeFrame()
-		// The sender must not be kept: the network silences a node that has left, or is storing its stop receipt.
-		o.sendMessage(o.network.GetSender(frame.nodeID, env.ClassData), &o.frameMessage)
+// sendFrame uses the reply sender only without needsOrder, and if the turn writes to the other sender for nothing else.
+func (o *outbox) sendFrame(frame *peerFrame, needsOrder bool) {
+	if frame.IsEmpty() {
+		return
 	}
+	// The sender must not be kept: the network silences a node that has left, or is storing its stop receipt.
+	sender := o.network.GetSender(frame.nodeID, env.ClassData)
+	if !needsOrder && !o.isQueued[sender] {
+		sender = o.network.GetReplySender(frame.nodeID)
+	}
+	o.frameBody.RaftFrame, frame.needsOrder = frame.TakeFrame(), false
+	o.sendMessage(sender, &o.frameMessage)
 }
 
 func (o *outbox) sendOpenFrames() {
 	for _, frame := range o.openFrames {
-		o.sendFrame(frame)
+		o.sendFrame(frame, frame.needsOrder)
 	}
 	o.openFrames = o.openFrames[:0]
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -210,7 +209,7 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	if l.network.isSuperseded(session.remote) {
 		conn.abort(newRefusedError("the process at %s has been superseded", address))
 	}
-	if err := conn.attach(session, 0); err != nil {
+	if err := conn.attach(session, api.MaxPeerMessageBytes); err != nil {
 		return err
 	}
 	defer context.AfterFunc(l.network.ctx, func() { conn.abort(net.ErrClosed) })()
@@ -219,16 +218,17 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	return l.waitForEnd(conn)
 }
 
-// waitForEnd blocks until conn fails or is idle. The peer sends nothing on it.
+// waitForEnd blocks until conn fails or is idle.
 func (l *link) waitForEnd(conn *Conn) error {
-	for {
-		if l.class != env.ClassControl {
-			if err := conn.socket.SetReadDeadline(time.Now().Add(l.network.options.IdleTimeout)); err != nil {
-				return conn.socket.explainError(err)
-			}
-		}
-		if err := conn.Receive(&peerpb.PeerMessage{}); !errors.Is(err, os.ErrDeadlineExceeded) {
+	var idleChecks <-chan time.Time
+	if l.class != env.ClassControl {
+		idleChecks = time.Tick(l.network.options.IdleTimeout)
+	}
+	for ended := l.startReplyReader(conn); ; {
+		select {
+		case err := <-ended:
 			return err
+		case <-idleChecks:
 		}
 		l.mutex.Lock()
 		if !l.isUsed && l.conn == conn {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
@@ -99,12 +100,15 @@ func dialSession(ctx context.Context, connect connectFunction, address string, c
 		// The handshake that loses would replace the winner's connection on the peer.
 		race.maxHandshakeCount = 1
 	}
+	startTime := time.Now()
 	race.startSession = func(ctx context.Context, tcp *net.TCPConn) (*session, error) {
 		s, err := runHandshake(ctx, tcp, func(s *session) error {
 			if config != nil {
 				s.stream = tls.Client(s.socket, addServerName(config, address))
 			}
-			s.hello = greeting
+			if s.hello = greeting; greeting.Kind == kindPeer && greeting.Class == env.ClassData {
+				s.hello.ReplyTimeout = getPeerUserTimeout(time.Since(startTime))
+			}
 			return classifyTLSError(s.sendHello())
 		})
 		if err != nil {
@@ -238,6 +242,11 @@ func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) 
 	if s.hello.Kind == kindClient {
 		conn.clientName = s.describeClient(tcp.RemoteAddr().String())
 		return conn, conn.attach(s, api.MaxRequestBytes)
+	}
+	if timeout := s.hello.ReplyTimeout; timeout > 0 {
+		if err := SetUserTimeout(s.socket.raw, timeout); err != nil {
+			return nil, errors.Join(err, s.socket.Close())
+		}
 	}
 	s.remote = s.hello.Source
 	return conn, conn.attach(s, api.MaxPeerMessageBytes)
