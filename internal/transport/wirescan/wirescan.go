@@ -20,6 +20,8 @@ const (
 
 	// The estimated memory of an element of a repeated bytes field, and of a packed field.
 	sliceBytes, numberBytes = 32, 8
+	// continuationBit is set in all bytes of a varint but the last.
+	continuationBit = 0x80
 )
 
 // ErrTooManyElements reports a request that exceeds MaxElementCount.
@@ -43,19 +45,19 @@ func (s *scanner) addElements(count, elementBytes int) {
 
 func (s *scanner) scanMessage(encoded []byte, message *schema) error {
 	for len(encoded) > 0 {
-		number, wireType, length := protowire.ConsumeField(encoded)
+		number, wireType, content, length := consumeField(encoded)
 		if length < 0 {
 			return fmt.Errorf("%s has a malformed field: %w", message.name, protowire.ParseError(length))
 		}
 		switch field := message.getField(number); {
 		case wireType == protowire.BytesType && field.message != nil:
 			s.addElements(1, MessageBytes)
-			if err := s.scanMessage(getContent(encoded), field.message); err != nil {
+			if err := s.scanMessage(content, field.message); err != nil {
 				return err
 			}
 		case !field.isList:
 		case wireType == protowire.BytesType && field.isPacked:
-			s.addElements(countVarints(getContent(encoded)), numberBytes)
+			s.addElements(countVarints(content), numberBytes)
 		default:
 			s.addElements(1, sliceBytes)
 		}
@@ -67,16 +69,35 @@ func (s *scanner) scanMessage(encoded []byte, message *schema) error {
 	return nil
 }
 
-// getContent returns the value of the well-formed, length-delimited field at the start of encoded.
-func getContent(encoded []byte) []byte {
-	_, _, tagLength := protowire.ConsumeTag(encoded)
-	content, _ := protowire.ConsumeBytes(encoded[tagLength:])
-	return content
+// consumeField is protowire.ConsumeField, with the content of a length-delimited field.
+func consumeField(encoded []byte) (number protowire.Number, wireType protowire.Type, content []byte, length int) {
+	// Most fields have a tag of one byte, and a value or a length of another.
+	if len(encoded) >= 2 && encoded[0]|encoded[1] < continuationBit {
+		switch number, wireType = protowire.DecodeTag(uint64(encoded[0])); {
+		case number < protowire.MinValidNumber:
+		case wireType == protowire.VarintType:
+			return number, wireType, nil, 2
+		case wireType == protowire.BytesType && 2+int(encoded[1]) <= len(encoded):
+			return number, wireType, encoded[2:][:encoded[1]], 2 + int(encoded[1])
+		}
+	}
+	number, wireType, tagLength := protowire.ConsumeTag(encoded)
+	if tagLength < 0 {
+		return 0, 0, nil, tagLength
+	}
+	if wireType == protowire.BytesType {
+		content, length = protowire.ConsumeBytes(encoded[tagLength:])
+	} else {
+		length = protowire.ConsumeFieldValue(number, wireType, encoded[tagLength:])
+	}
+	if length < 0 {
+		return 0, 0, nil, length
+	}
+	return number, wireType, content, tagLength + length
 }
 
 // countVarints may miscount fixed-width numbers, which do not grow when they are decoded.
 func countVarints(packed []byte) (count int) {
-	const continuationBit = 0x80
 	for _, value := range packed {
 		if value&continuationBit == 0 {
 			count++
