@@ -10917,7 +10917,14 @@ func (m *Statement) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10951,7 +10958,14 @@ func (m *Statement) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keys = append(m.Keys, &KeyRead{})
+			if len(m.Keys) == cap(m.Keys) {
+				m.Keys = append(m.Keys, &KeyRead{})
+			} else {
+				m.Keys = m.Keys[:len(m.Keys)+1]
+				if m.Keys[len(m.Keys)-1] == nil {
+					m.Keys[len(m.Keys)-1] = &KeyRead{}
+				}
+			}
 			if err := m.Keys[len(m.Keys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -11131,7 +11145,7 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -11184,7 +11198,14 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Conditions = append(m.Conditions, &Condition{})
+			if len(m.Conditions) == cap(m.Conditions) {
+				m.Conditions = append(m.Conditions, &Condition{})
+			} else {
+				m.Conditions = m.Conditions[:len(m.Conditions)+1]
+				if m.Conditions[len(m.Conditions)-1] == nil {
+					m.Conditions[len(m.Conditions)-1] = &Condition{}
+				}
+			}
 			if err := m.Conditions[len(m.Conditions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -11218,7 +11239,14 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -11325,7 +11353,7 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.LossCounts) == 0 {
+				if elementCount != 0 && len(m.LossCounts) == 0 && cap(m.LossCounts) < elementCount {
 					m.LossCounts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -12069,7 +12097,7 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -12238,7 +12266,7 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.LossCounts) == 0 {
+				if elementCount != 0 && len(m.LossCounts) == 0 && cap(m.LossCounts) < elementCount {
 					m.LossCounts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -19454,7 +19482,14 @@ func (m *Statement) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -19488,7 +19523,14 @@ func (m *Statement) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keys = append(m.Keys, &KeyRead{})
+			if len(m.Keys) == cap(m.Keys) {
+				m.Keys = append(m.Keys, &KeyRead{})
+			} else {
+				m.Keys = m.Keys[:len(m.Keys)+1]
+				if m.Keys[len(m.Keys)-1] == nil {
+					m.Keys[len(m.Keys)-1] = &KeyRead{}
+				}
+			}
 			if err := m.Keys[len(m.Keys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -19668,7 +19710,7 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -19721,7 +19763,14 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Conditions = append(m.Conditions, &Condition{})
+			if len(m.Conditions) == cap(m.Conditions) {
+				m.Conditions = append(m.Conditions, &Condition{})
+			} else {
+				m.Conditions = m.Conditions[:len(m.Conditions)+1]
+				if m.Conditions[len(m.Conditions)-1] == nil {
+					m.Conditions[len(m.Conditions)-1] = &Condition{}
+				}
+			}
 			if err := m.Conditions[len(m.Conditions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -19755,7 +19804,14 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -19862,7 +19918,7 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.LossCounts) == 0 {
+				if elementCount != 0 && len(m.LossCounts) == 0 && cap(m.LossCounts) < elementCount {
 					m.LossCounts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -20598,7 +20654,7 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -20764,7 +20820,7 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.LossCounts) == 0 {
+				if elementCount != 0 && len(m.LossCounts) == 0 && cap(m.LossCounts) < elementCount {
 					m.LossCounts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {

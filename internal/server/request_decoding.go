@@ -13,6 +13,8 @@ import (
 	"github.com/handoffdb/handoffdb/internal/util/quota"
 )
 
+var requestDescriptor = (*api.Request)(nil).ProtoReflect().Descriptor()
+
 // receivedRequest is a client's request with the reservations for its memory.
 type receivedRequest struct {
 	request *api.Request
@@ -25,7 +27,6 @@ type receivedRequest struct {
 // receiveRequest returns the next request. After an error nothing is reserved, and the
 // connection must be closed.
 func (c *clientSession) receiveRequest() (received receivedRequest, err error) {
-	received.request = &api.Request{}
 	switch err = c.decodeRequest(&received); {
 	case errors.Is(err, wirescan.ErrTooManyElements):
 		received.refusal = api.NewErrorResponse(api.ErrorCode_ERROR_CODE_INVALID, "%v", err)
@@ -55,11 +56,10 @@ func (c *clientSession) decodeRequest(received *receivedRequest) error {
 	if err != nil {
 		return err
 	}
-	descriptor := received.request.ProtoReflect().Descriptor()
-	overheadBytes, scanErr := wirescan.MeasureOverhead(encoded, descriptor)
+	overheadBytes, scanErr := wirescan.MeasureOverhead(encoded, requestDescriptor)
 	switch {
 	case errors.Is(scanErr, wirescan.ErrTooManyElements):
-		encoded = wirescan.ExtractScalars(encoded, descriptor)
+		encoded = wirescan.ExtractScalars(encoded, requestDescriptor)
 	case scanErr != nil:
 		return scanErr
 	case overheadBytes >= wirescan.MinMeteredBytes:
@@ -67,7 +67,7 @@ func (c *clientSession) decodeRequest(received *receivedRequest) error {
 			return err
 		}
 	}
-	if err := api.Unmarshal(encoded, received.request); err != nil {
+	if received.request, err = requests.Decode(encoded); err != nil {
 		return fmt.Errorf("decode request of %d bytes: %w", len(encoded), err)
 	}
 	if requests.Describe(received.request).IsListing {

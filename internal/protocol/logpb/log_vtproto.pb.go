@@ -4711,7 +4711,14 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &api.Mutation{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &api.Mutation{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &api.Mutation{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4745,7 +4752,14 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Locks = append(m.Locks, &Lock{})
+			if len(m.Locks) == cap(m.Locks) {
+				m.Locks = append(m.Locks, &Lock{})
+			} else {
+				m.Locks = m.Locks[:len(m.Locks)+1]
+				if m.Locks[len(m.Locks)-1] == nil {
+					m.Locks[len(m.Locks)-1] = &Lock{}
+				}
+			}
 			if err := m.Locks[len(m.Locks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4802,7 +4816,7 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4907,7 +4921,7 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.LossCounts) == 0 {
+				if elementCount != 0 && len(m.LossCounts) == 0 && cap(m.LossCounts) < elementCount {
 					m.LossCounts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -9942,7 +9956,14 @@ func (m *TransactionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &api.Mutation{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &api.Mutation{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &api.Mutation{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9976,7 +9997,14 @@ func (m *TransactionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Locks = append(m.Locks, &Lock{})
+			if len(m.Locks) == cap(m.Locks) {
+				m.Locks = append(m.Locks, &Lock{})
+			} else {
+				m.Locks = m.Locks[:len(m.Locks)+1]
+				if m.Locks[len(m.Locks)-1] == nil {
+					m.Locks[len(m.Locks)-1] = &Lock{}
+				}
+			}
 			if err := m.Locks[len(m.Locks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10033,7 +10061,7 @@ func (m *TransactionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -10138,7 +10166,7 @@ func (m *TransactionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.LossCounts) == 0 {
+				if elementCount != 0 && len(m.LossCounts) == 0 && cap(m.LossCounts) < elementCount {
 					m.LossCounts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {

@@ -8,8 +8,8 @@ import (
 	api "github.com/handoffdb/handoffdb/api"
 )
 
-// prepareField is Command.prepare. kindField and keyField are those of Mutation.
-const prepareField, kindField, keyField = 2, 1, 2
+// kindField and keyField are those of Mutation.
+const kindField, keyField = 1, 2
 
 // ListLoggedWrites returns the kind and key of each write of an encoded Command that is a
 // commit or a prepare. It decodes nothing else, and the keys point into command.
