@@ -22,6 +22,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
 	"github.com/handoffdb/handoffdb/internal/txnclient"
+	"github.com/handoffdb/handoffdb/internal/txnclient/congestion"
 )
 
 // DefaultTransactionTimeout applies if Config.TransactionTimeout is 0.
@@ -61,6 +62,7 @@ type Client struct {
 	cluster            txnclient.Cluster
 	stopBackground     context.CancelFunc
 	session            *txnclient.Session
+	window             *congestion.Window
 	releaser, unpinner *txnclient.Releaser
 
 	unanswered txnclient.UnansweredStatements
@@ -84,6 +86,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.cluster = txnclient.Cluster{Platform: c.platform, Router: routes}
 	c.cluster.Background, c.stopBackground = context.WithCancel(context.Background())
 	c.session, c.releaser, c.unpinner = txnclient.NewSession(c.cluster), txnclient.NewReleaser(c.cluster), txnclient.NewReleaser(c.cluster)
+	c.window = congestion.NewWindow(c.cluster.Background, c.platform, routes)
 	return c, nil
 }
 

@@ -68,6 +68,10 @@ func (t *Txn) followKnownSplits(ctx context.Context) error {
 }
 
 func (t *Txn) exchangeRequests(ctx context.Context) error {
+	if err := t.enterWindow(ctx); err != nil {
+		return err
+	}
+	defer t.client.window.EndExchange()
 	if err := t.acquirePermits(ctx); err != nil {
 		return err
 	}
@@ -101,6 +105,19 @@ func (t *Txn) reserveOrDiscardResult(ctx context.Context) {
 	if t.isResultDiscarded = t.isResultDiscarded || !platform.ReserveResult(ctx, t.resultBytes); t.isResultDiscarded {
 		t.clearResult()
 	}
+}
+
+// enterWindow delays the first requests of a transaction while the client itself is congested.
+func (t *Txn) enterWindow(ctx context.Context) error {
+	if t.isStarted {
+		t.client.window.StartExchange()
+		return nil
+	}
+	waitDuration, err := t.client.window.StartFirstExchange(ctx, t.deadline)
+	if t.admissionWait += waitDuration; err != nil {
+		return t.convertRouterError(err)
+	}
+	return nil
 }
 
 // acquirePermits gates the first requests of a transaction. None is sent before all have a permit.
@@ -227,6 +244,9 @@ func (t *Txn) startCall(batch *router.Batch, p *participant) {
 func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participant) error {
 	statement := p.call.Request.GetStatement()
 	p.needsAbortRecord = p.needsAbortRecord || p.isOpeningContext() && p.call.MayHaveExecutedOtherCopy()
+	if nodeID, sendTime := p.call.GetLastCopy(); p.call.Response != nil && !p.call.IsResent() {
+		t.client.window.RecordResponse(nodeID, p.span.Id, t.client.platform.GetMonotonicTime()-sendTime)
+	}
 	var err error
 	code := router.GetErrorCode(p.call.Err)
 	isDenied := code == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED

@@ -36,7 +36,7 @@ func (c *Client) GetStatistics() Statistics {
 		UnknownOutcomes: c.counters.unknownOutcomes.Load(),
 		Rebuilds:        c.counters.rebuilds.Load(),
 		Redirects:       c.router.GetRedirectCount(),
-		Overloads:       c.router.GetOverloadCount(),
+		Overloads:       c.router.GetOverloadCount() + c.window.GetRefusalCount(),
 	}
 }
 

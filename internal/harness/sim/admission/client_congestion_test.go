@@ -1,0 +1,84 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/internal/harness/sim"
+)
+
+// clientLink queues the packets that the first client sends.
+type clientLink struct {
+	bytesPerSecond               time.Duration
+	latency                      time.Duration
+	queueEndTime, maxQueueLength time.Duration
+}
+
+func (s *overloadScript) addClientLink(bytesPerSecond time.Duration) *clientLink {
+	link := &clientLink{bytesPerSecond: bytesPerSecond, latency: s.Network.Latency}
+	s.setSlowdown(1)
+	s.Network.AddFilter(false, func(p *sim.Packet) bool {
+		if p.From != s.clientHosts[0].ID {
+			return false
+		}
+		link.queueEndTime = max(link.queueEndTime, s.Now) + time.Duration(proto.Size(p.Message))*time.Second/link.bytesPerSecond
+		link.maxQueueLength = max(link.maxQueueLength, link.queueEndTime-s.Now)
+		s.Schedule(link.queueEndTime+link.latency-s.Now, p.Deliver)
+		return true
+	})
+	return link
+}
+
+func TestSaturatedClientLinkKeepsShortQueueAndRecovers(t *testing.T) {
+	t.Parallel()
+	runOverloadScript(t, paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
+		const duration, maxQueueLength = 4 * time.Second, 250 * time.Millisecond
+		link := s.addClientLink(250_000)
+		capacity := s.measureCapacity()
+		s.offerLoad(3*capacity, 2*time.Second, paymentTimeout)
+		startTime := s.Now
+		link.maxQueueLength = 0
+		s.offerLoad(3*capacity, duration, paymentTimeout)
+		goodput := s.getGoodput(startTime, duration)
+		t.Logf("capacity %.0f/s, goodput %.0f/s, queue of up to %v", capacity, goodput, link.maxQueueLength)
+		s.Require(link.maxQueueLength <= maxQueueLength, "the link's queue reached %v, expected at most %v", link.maxQueueLength, maxQueueLength)
+		s.Require(goodput >= 0.9*capacity, "goodput is %.0f/s, expected at least 90%% of the capacity of %.0f/s", goodput, capacity)
+		link.bytesPerSecond *= 100
+		s.offerLoad(3*capacity, 2*time.Second, paymentTimeout)
+		s.waitForPayments()
+		s.requireCommits(startTime+duration+time.Second, 100*time.Millisecond)
+		s.requireOnlyRefusals()
+	})
+}
+
+func TestBurstOnSlowClientLinkCommitsCompletely(t *testing.T) {
+	t.Parallel()
+	runOverloadScript(t, paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
+		s.addClientLink(250_000)
+		capacity := s.measureCapacity()
+		startTime := s.Now
+		for range int(5 * capacity) {
+			s.startPayment(paymentTimeout, nil)
+		}
+		s.offerLoad(capacity/4, 6*time.Second, paymentTimeout)
+		s.waitForPayments()
+		s.requireCommits(startTime, 8*time.Second)
+	})
+}
+
+func TestLongerRoundTripOfClientDoesNotLimitItsRate(t *testing.T) {
+	t.Parallel()
+	runOverloadScript(t, paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
+		const rate, latency = 500, 200 * time.Millisecond
+		link := s.addClientLink(1 << 30)
+		s.offerLoad(rate, time.Second, paymentTimeout)
+		startTime := s.Now
+		link.latency = latency
+		s.offerLoad(rate, 7*time.Second, paymentTimeout)
+		t.Logf("the slowest payments took %v, and %v from 4 s on", s.measureMaxLatency(startTime), s.measureMaxLatency(startTime+4*time.Second))
+		s.requireCommits(startTime, 3*time.Second)
+		s.requireCommits(startTime+4*time.Second, 4*latency)
+	})
+}

@@ -1,0 +1,116 @@
+package congestion
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A probe follows once the slow responses exceed promptWeight times the prompt ones by minSlowScore.
+	minSlowScore, promptWeight = 32, 4
+	// minProbeInterval lets the calls that a new limit admits precede the next probe. idleProbeInterval follows the last one.
+	minProbeInterval, idleProbeInterval = 10 * time.Millisecond, maxDelay
+	// maxProbeDuration is the silence after which the limit is removed.
+	maxProbeDuration = 10 * time.Second
+)
+
+// delayMonitor holds what the responses tell the task that probes. Its fields are hints, and need not change together.
+type delayMonitor struct {
+	// baseRoundTrip was measured at nearestID.
+	baseRoundTrip atomic.Int64
+	nearestID     atomic.Uint64
+	slowScore     atomic.Int64
+	// slowPartitionID is the partition of a recent slow response.
+	slowPartitionID atomic.Uint64
+	isProbing       atomic.Bool
+}
+
+func (m *delayMonitor) getBaseRoundTrip() time.Duration { return time.Duration(m.baseRoundTrip.Load()) }
+
+func (m *delayMonitor) setBaseRoundTrip(nodeID uint64, roundTrip time.Duration) {
+	m.baseRoundTrip.Store(int64(roundTrip))
+	m.nearestID.Store(nodeID)
+}
+
+// RecordResponse takes the round trip of a request that had one copy. A prompt response usually writes nothing.
+func (w *Window) RecordResponse(nodeID, partitionID uint64, roundTrip time.Duration) {
+	delay := roundTrip - w.getBaseRoundTrip()
+	if delay < 0 {
+		w.setBaseRoundTrip(nodeID, roundTrip)
+	}
+	if delay <= targetDelay {
+		if score := w.slowScore.Load(); score > 0 {
+			w.slowScore.Store(max(min(score, minSlowScore)-promptWeight, 0))
+		}
+		return
+	}
+	w.slowPartitionID.Store(partitionID)
+	if w.slowScore.Add(1) >= minSlowScore && w.exchangeCount.Load() > minLimit && !w.isProbing.Load() && w.isProbing.CompareAndSwap(false, true) {
+		w.platform.Go(w.runProbes)
+	}
+}
+
+// runProbes adjusts the limit until there is neither a queue nor a waiting call.
+func (w *Window) runProbes() {
+	for control := (limitController{limit: noLimit}); ; {
+		result, isAnswered := w.probeNodes()
+		if !isAnswered {
+			break
+		}
+		w.setBaseRoundTrip(result.nodeID, control.recordProbe(result, w.getBaseRoundTrip(), w.queue.length.Load() > 0))
+		if control.limit == noLimit {
+			break
+		}
+		w.setLimit(control.limit)
+		_ = w.platform.Sleep(w.background, minProbeInterval) // The next probe notices the end.
+	}
+	w.setLimit(noLimit)
+	_ = w.platform.Sleep(w.background, idleProbeInterval) // The task ends either way.
+	w.slowScore.Store(0)
+	w.isProbing.Store(false)
+}
+
+// probeNodes waits for the first answer. It has none if the client is closed, or if all nodes have failed
+// or stay silent. Without a limit, the queue would grow meanwhile, so a late answer first bounds its growth.
+func (w *Window) probeNodes() (result probeResult, isAnswered bool) {
+	mailbox := w.routes.NewMailbox()
+	defer mailbox.Close()
+	result.exchangeCount = w.exchangeCount.Load()
+	nearestID, partitionID := w.nearestID.Load(), w.slowPartitionID.Load()
+	startTime := w.platform.GetMonotonicTime()
+	dueTime, spreadTime := startTime+w.getBaseRoundTrip(), time.Duration(0)
+	w.routes.ProbeNode(mailbox, nearestID, nearestID, partitionID)
+	for now, pendingCount := startTime, 1; now < startTime+maxProbeDuration && w.routes.CheckUsable(w.background) == nil; now = w.platform.GetMonotonicTime() {
+		if spreadTime == 0 && (now >= dueTime+targetDelay || pendingCount == 0) {
+			spreadTime = now
+			for _, nodeID := range w.routes.GetRoute(partitionID).Partition.ListReplicas() {
+				if nodeID != nearestID {
+					w.routes.ProbeNode(mailbox, nodeID, nodeID, partitionID)
+					pendingCount++
+				}
+			}
+		}
+		wakeTime := startTime + maxProbeDuration
+		switch {
+		case pendingCount == 0:
+			return result, false
+		case spreadTime == 0:
+			wakeTime = dueTime + targetDelay
+		case now < dueTime+maxDelay:
+			wakeTime = dueTime + maxDelay
+		case w.limit.Load() == noLimit:
+			w.setLimit(max(2*result.exchangeCount, w.exchangeCount.Load()))
+		}
+		delivery, isDelivered := mailbox.Receive(w.background, wakeTime-now)
+		if delivery.Response != nil {
+			if result.nodeID = delivery.Tag; result.nodeID != nearestID {
+				startTime = spreadTime
+			}
+			result.roundTrip = w.platform.GetMonotonicTime() - startTime
+			return result, true
+		} else if isDelivered {
+			pendingCount--
+		}
+	}
+	return result, false
+}
