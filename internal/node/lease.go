@@ -3,7 +3,6 @@ package node
 import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 )
 
 // MaxBacklog is the result of GetBacklog above which client readers
@@ -37,7 +36,9 @@ func (n *Node) renewLease(request *api.RenewLease, client env.Sender) *api.Respo
 	return &api.Response{Routes: changed}
 }
 
-// tickLeases slows the leases while renewals may be waiting in the sockets of paused or slow readers.
-func (n *Node) tickLeases(progress liveness.Progress) {
-	n.leases.Tick(n.loop.Now(), n.GetBacklog() > MaxBacklog/2 || progress.QueueDelay > liveness.PingInterval)
+// PauseLease must precede a pause in the reading of a connection of sessionID, which is 0 if unknown.
+// Its renewal may be in the socket until resume is called. Both are safe for concurrent use.
+func (n *Node) PauseLease(sessionID uint64) (resume func()) {
+	n.leases.StartPause(sessionID)
+	return func() { n.leases.EndPause(sessionID, n.loop.ReadClock()) }
 }

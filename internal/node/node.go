@@ -244,7 +244,7 @@ func (n *Node) tick() {
 	n.detector.Self.DiskState, n.detector.Self.IsDraining = n.Runtime.GetDiskState(), n.isDrained || n.isStopping
 	n.detector.SampleCPU(n.Runtime.GetCPUUsage, n.loop.Now())
 	progress := n.replicas.SampleProgress()
-	n.tickLeases(progress)
+	n.leases.Tick(n.loop.Now())
 	n.wallClock.UpdateMedian()
 	n.detector.Tick(progress, n.loop.Now())
 	n.loop.After(n.detector.PlanNextTick(wallTime), n.tick)

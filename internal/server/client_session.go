@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,8 @@ type clientSession struct {
 	requests, decodedRequests *quota.Account
 	// renewedSessionID is 0 before the first renewal of a lease.
 	renewedSessionID uint64
+	// transactionSessionID is the first that a transaction on this connection has named, or 0.
+	transactionSessionID uint64
 
 	// isReceiving is set while the reader holds a reservation for an incomplete request.
 	isReceiving atomic.Bool
@@ -128,10 +131,14 @@ func (c *clientSession) waitForCapacity(request *api.Request) {
 		time.Sleep(pausePollInterval)
 	}
 	s := c.server
+	if c.transactionSessionID == 0 {
+		c.transactionSessionID = cmp.Or(request.GetStatement().GetHeader(), request.GetCommit().GetHeader()).GetSessionId()
+	}
 	if request.GetRenewLease() != nil || s.node.EstimateBacklog(request.PartitionId) <= node.MaxBacklog || s.node.GetBacklog() <= node.MaxBacklog {
 		return
 	}
 	c.LeaveLoop()
+	defer s.node.PauseLease(cmp.Or(c.renewedSessionID, c.transactionSessionID))()
 	s.backlogMutex.Lock()
 	defer s.backlogMutex.Unlock()
 	for s.node.GetBacklog() > node.MaxBacklog {

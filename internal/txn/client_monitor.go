@@ -18,9 +18,14 @@ type clientMonitor struct {
 // getTime returns the time on the clock of transaction.activityTime.
 func (m *clientMonitor) getTime() time.Duration { return m.leases.GetTime(m.leader.Loop.Now()) }
 
+// getRequestSilence returns the time since the last request for c.
+func (m *clientMonitor) getRequestSilence(c *transaction) time.Duration {
+	return m.leases.GetSilence(c.leaseKey.SessionID, c.activityTime, m.leader.Loop.Now())
+}
+
 // getSilence returns the time since the last request or renewal for c.
 func (m *clientMonitor) getSilence(c *transaction) time.Duration {
-	silence := max(m.getTime()-c.activityTime, 0)
+	silence := m.getRequestSilence(c)
 	if age, isNamed := m.leases.GetRenewalAge(c.leaseKey, m.leader.Loop.Now()); isNamed {
 		return min(silence, age)
 	}
@@ -35,7 +40,7 @@ func (m *clientMonitor) isRenewed(key lease.Key) bool {
 
 // hasLostLease is false for a transaction without a session.
 func (m *clientMonitor) hasLostLease(c *transaction) bool {
-	return c.leaseKey.HasSession() && m.getTime()-c.activityTime >= api.LeaseTimeout && !m.isRenewed(c.leaseKey)
+	return c.leaseKey.HasSession() && m.getRequestSilence(c) >= api.LeaseTimeout && !m.isRenewed(c.leaseKey)
 }
 
 // isIdle allows for an api.KeepAlive in the loop's queue if c has no session.
@@ -44,7 +49,7 @@ func (m *clientMonitor) isIdle(c *transaction) bool {
 	case duration < api.IdleTimeout:
 		return false
 	case !c.leaseKey.HasSession():
-		return duration-m.leader.Loop.GetClassDelay(eventloop.ClassStarted) >= api.IdleTimeout
+		return min(duration-m.leader.Loop.GetClassDelay(eventloop.ClassStarted), m.getRequestSilence(c)) >= api.IdleTimeout
 	}
 	return m.getSilence(c) >= api.IdleTimeout
 }

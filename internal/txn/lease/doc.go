@@ -25,8 +25,8 @@
 // A lease decides no outcome. A transaction whose record is proposed is never aborted for its silence;
 // package resolver forces its outcome through the coordinator. A renewal creates no context.
 //
-// Silence is measured on the Table's clock, which stops while the node does not run. While the node is
-// behind with its input, that clock runs at a quarter of its speed, since a renewal may be in a socket.
+// Silence is measured on the Table's clock, which stops while the node does not run. While the node does not
+// read a session's connection, whose socket may hold a renewal, only a quarter of that session's silence counts.
 //
 // model/session_lease.pml checks these rules.
 package lease

@@ -10,8 +10,8 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// These bound how far the clock runs past a Tick: twice the interval of the ticks, and a quarter of it.
-const maxTickGap, maxBackloggedTickGap = 200 * time.Millisecond, 25 * time.Millisecond
+// maxTickGap bounds how far the clock runs past a Tick. It is twice the interval of the ticks.
+const maxTickGap = 200 * time.Millisecond
 
 // Key identifies a transaction in the renewals of its session. It is zero for one without a session.
 type Key struct{ SessionID, Number uint64 }
@@ -32,6 +32,7 @@ type renewal struct {
 // value is ready for use, and it is safe for concurrent use.
 type Table struct {
 	RoundTrips RoundTrips
+	pauses     readPauses
 
 	// The clock is now - pauseDuration, and at most maxTime unless that is 0.
 	pauseDuration, maxTime atomic.Int64
@@ -51,23 +52,20 @@ func (t *Table) GetTime(now time.Duration) time.Duration {
 	return now
 }
 
-// Tick lets the clock run on, and forgets the expired leases. isBacklogged means that the node is behind
-// with its input. The calls must not overlap.
-func (t *Table) Tick(now time.Duration, isBacklogged bool) {
-	tickTime, maxGap := t.GetTime(now), maxTickGap
-	if isBacklogged {
-		maxGap = maxBackloggedTickGap
-	}
+// Tick lets the clock run on, and forgets the expired leases. The calls must not overlap.
+func (t *Table) Tick(now time.Duration) {
+	tickTime := t.GetTime(now)
 	t.pauseDuration.Store(int64(now - tickTime))
-	t.maxTime.Store(int64(tickTime + maxGap))
+	t.maxTime.Store(int64(tickTime + maxTickGap))
 	if tickTime-t.sweepTime < api.LeaseTimeout {
 		return
 	}
 	t.sweepTime = tickTime
 	t.RoundTrips.sweepSessions(now)
+	t.pauses.sweepPauses(tickTime)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.renewalsBySession, func(_ uint64, r renewal) bool { return tickTime-r.arrivalTime > api.IdleTimeout })
+	maps.DeleteFunc(t.renewalsBySession, func(id uint64, r renewal) bool { return t.GetSilence(id, r.arrivalTime, now) > api.IdleTimeout })
 }
 
 // RenewLease records a valid request, unless a later one has overtaken it.
@@ -86,14 +84,14 @@ func (t *Table) RenewLease(request *api.RenewLease, clientName string, now time.
 	}
 }
 
-// GetRenewalAge returns the age of the latest renewal of key's session, if that names key.
+// GetRenewalAge returns the silence since the latest renewal of key's session, if that names key.
 func (t *Table) GetRenewalAge(key Key, now time.Duration) (age time.Duration, isNamed bool) {
 	t.mutex.RLock()
 	latest := t.renewalsBySession[key.SessionID]
 	t.mutex.RUnlock()
 	// An odd count of bounds is at or below a number inside a range.
 	boundCount, _ := slices.BinarySearch(latest.bounds, key.Number+1)
-	return max(t.GetTime(now)-latest.arrivalTime, 0), boundCount%2 == 1
+	return t.GetSilence(key.SessionID, latest.arrivalTime, now), boundCount%2 == 1
 }
 
 // GetClientName describes the sender of the latest renewal of key's session, or returns "".
