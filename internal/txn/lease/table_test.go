@@ -29,24 +29,16 @@ func TestLatestRenewalNamesItsRanges(t *testing.T) {
 
 func TestLeaseAgesOnlyWhileNodeRuns(t *testing.T) {
 	table, now := &Table{}, time.Second
-	table.Tick(now, false)
+	table.Tick(now)
 	table.RenewLease(&api.RenewLease{SessionId: 1, Sequence: 1, RangeBounds: []uint64{1, 1}}, "", now)
 	now += time.Minute
 	for range 2 {
 		age, _ := table.GetRenewalAge(Key{1, 1}, now)
 		require.Equal(t, maxTickGap, age)
-		table.Tick(now, false)
+		table.Tick(now)
 	}
 	for end := now + api.IdleTimeout + api.LeaseTimeout; now < end; now += maxTickGap / 2 {
-		table.Tick(now, false)
+		table.Tick(now)
 	}
 	require.Empty(t, table.renewalsBySession)
-}
-
-func TestClockOfBackloggedNodeRunsAtQuarterSpeed(t *testing.T) {
-	table := &Table{}
-	for now := time.Duration(0); now < 4*time.Second; now += maxTickGap / 2 {
-		table.Tick(now, true)
-	}
-	require.Equal(t, time.Second, table.GetTime(4*time.Second))
 }
