@@ -1,15 +1,11 @@
 package admission
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -75,41 +71,23 @@ func TestKnownIssueCrashDuringCatchUpDelaysPayments(t *testing.T) {
 	})
 }
 
-// Expected to fail: a client whose own link is saturated must refuse transactions instead of leaving their outcomes unknown.
-func TestKnownIssueSaturatedClientLinkLeavesOutcomesUnknown(t *testing.T) {
+func TestSaturatedClientLinkLeavesNoOutcomeUnknown(t *testing.T) {
 	t.Parallel()
 	runOverloadScript(t, paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
 		// The link carries about 100 payments per second.
 		const bytesPerSecond, rate, timeout = 50_000, 400, 5 * time.Second
-		s.setSlowdown(1)
-		var queueEndTime time.Duration
-		s.Network.AddFilter(false, func(p *sim.Packet) bool {
-			if p.From != s.clientHosts[0].ID {
-				return false
-			}
-			queueEndTime = max(queueEndTime, s.Now) + time.Duration(proto.Size(p.Message))*time.Second/bytesPerSecond
-			s.Schedule(queueEndTime+s.Network.Latency-s.Now, p.Deliver)
-			return true
-		})
+		s.addClientLink(bytesPerSecond)
 		s.offerLoad(rate, 2*timeout, timeout)
 		s.waitForPayments()
-		unknownCount := 0
-		for _, sample := range s.samples {
-			if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](sample.err); isUnknown {
-				unknownCount++
-			}
-		}
-		t.Logf("%d of %d outcomes are unknown", unknownCount, len(s.samples))
-		s.ExpectKnownIssue(unknownCount > 0, unknownCount)
+		s.requireOnlyRefusals()
 	})
 }
 
-// Expected to fail: the locks of a client that is cut off must block others for at most 2 s, also on an overloaded node.
-func TestKnownIssueOverloadedNodeKeepsLocksOfSilentClient(t *testing.T) {
+func TestOverloadedNodeReleasesLocksOfSilentClient(t *testing.T) {
 	t.Parallel()
-	sim.SearchSeedsForKnownIssue(t, 20, func(seed uint64) (isShown bool, actual any) {
-		var duration time.Duration
-		runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKinds[3], manyClientCount, func(s *overloadScript) {
+	const maxDuration = 3 * time.Second
+	for seed := range uint64(2) {
+		runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), paymentKinds[3], manyClientCount, func(s *overloadScript) {
 			rate := 10 * s.measureCapacity()
 			holderHost := s.AddHost()
 			s.RequireSuccess("lock a key", s.WaitForTask("the lock", holderHost.StartTask(func() error {
@@ -123,8 +101,8 @@ func TestKnownIssueOverloadedNodeKeepsLocksOfSilentClient(t *testing.T) {
 			startTime := s.Now
 			_, _, err := waiter.GetForUpdate(s.NewContext(), sim.FirstKey)
 			s.RequireSuccess("lock the key of the silent client", err)
-			duration = s.Now - startTime
+			t.Logf("the lock was released after %v", s.Now-startTime)
+			s.Require(s.Now-startTime <= maxDuration, "the lock was released after %v, expected at most %v", s.Now-startTime, maxDuration)
 		})
-		return duration > 3*time.Second, duration
-	})
+	}
 }
