@@ -56,18 +56,27 @@ type latencyWindow struct {
 	// peak outlasts the window until peakEndTime. When a common slowness ends, a peer's
 	// last slow write can end that much later than this node's.
 	peak, peakEndTime time.Duration
+	// laterPeak is the sample that lasts longest, and succeeds peak.
+	laterPeak, laterPeakEndTime time.Duration
 }
 
 // addSample takes 0 for a tick without a measurement.
 func (w *latencyWindow) addSample(latency, now time.Duration) {
-	if endTime := now + min(2*latency, sampleLifetime); endTime >= w.peakEndTime {
-		w.peak, w.peakEndTime = latency, endTime
-	}
+	w.updatePeak(latency, now)
 	if latency > 0 {
 		w.samples[w.count%windowLength], w.lastTime = latency, now
 		w.count++
 	} else if now-w.lastTime > sampleLifetime {
 		*w = latencyWindow{}
+	}
+}
+
+func (w *latencyWindow) updatePeak(latency, now time.Duration) {
+	if endTime := now + min(2*latency, sampleLifetime); endTime >= w.laterPeakEndTime {
+		w.laterPeak, w.laterPeakEndTime = latency, endTime
+	}
+	if w.laterPeak >= w.peak || now >= w.peakEndTime {
+		w.peak, w.peakEndTime = w.laterPeak, w.laterPeakEndTime
 	}
 }
 
