@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -87,7 +88,7 @@ func (w *Window) StartFirstExchange(ctx context.Context, deadline time.Duration)
 	if err = errCongested; api.GetPriority(ctx) == api.PriorityBatch || !w.queue.isFull(now, maxWait) {
 		err = w.waitForRoom(ctx, now, maxWait)
 	}
-	if err == error(errCongested) {
+	if errors.Is(err, errCongested) {
 		w.refusalCount.Add(1)
 	}
 	return w.platform.GetMonotonicTime() - now, err
