@@ -89,6 +89,7 @@ func (f *serverFlags) registerPlacement(command *cobra.Command) {
 
 func (f *serverFlags) buildConfig() (config server.Config, err error) {
 	config = f.config
+	config.Node.Settings.DisableRelief = !config.Placement.RespondsToLoad()
 	if err := f.checkValues(); err != nil {
 		return config, err
 	}

@@ -46,6 +46,8 @@ type leader struct {
 	announcesCommit bool
 
 	switcher handoff.Switcher
+	// catchUpTime is when relieveLoop last saw a follower catch up.
+	catchUpTime time.Duration
 	// split is the split in progress, or nil.
 	split *pendingSplit
 	// splitStandby has imported all applied chunks of the latest handoff, or is nil.
@@ -246,6 +248,7 @@ func (l *leader) tick() (isBusy bool) {
 		l.replica.markDirty()
 		isBusy = true
 	}
+	l.relieveLoop()
 	if l.isServing() {
 		l.checkNewestDescriptor()
 		isManagerBusy, isMembershipBusy := l.manager.Tick(), l.reconcileMembership()

@@ -60,6 +60,11 @@ func (l *leader) needsFollower(nodeID uint64) bool {
 	return !l.isServing() || l.switcher.IsActive() || l.isChangingMembership || !l.replica.descriptor.CanAcknowledge(canReplace)
 }
 
+// isNeededForQuorum reports whether no commit is acknowledged without nodeID.
+func (l *leader) isNeededForQuorum(nodeID uint64) bool {
+	return !l.replica.descriptor.CanAcknowledge(func(id uint64) bool { return id != nodeID && l.isCurrent(id) })
+}
+
 func (l *leader) IsAwaited(nodeID uint64) bool {
 	return l.switcher.IsTarget(nodeID) || l.replica.descriptor.ExpectsVoteOf(nodeID) && !l.replica.descriptor.CanAcknowledge(l.isCurrent)
 }
@@ -91,6 +96,8 @@ func (l *leader) observeResponse(nodeID uint64, response consensus.Message, enve
 		// It applies more than it reports. Without credit it could fall behind the retained log,
 		// and a full disk accepts no snapshot.
 		f.ReleaseAcknowledged()
+	} else if f.IsCreditAwaitingApply() && l.isNeededForQuorum(nodeID) {
+		f.PostponeApply()
 	}
 	l.replica.markDirty()
 	if f.GetMatchIndex() > previousMatchIndex && l.replica.outgoing.HandleAcknowledgement(nodeID, f.GetMatchIndex()) {

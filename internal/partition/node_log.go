@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/disk/logstore"
 	"github.com/handoffdb/handoffdb/internal/partition/raftlog"
@@ -32,7 +33,7 @@ func (w *worker) appendToNodeLog(encoded []byte, done func()) {
 // the applied ones that another replica lacks.
 func (s *ReplicaStore) checkpointIfDue() {
 	position := s.Log.GetPosition()
-	if position-s.checkpointPosition.Load() < s.Settings.CheckpointBytes || !s.isCheckpointing.CompareAndSwap(false, true) {
+	if position-s.checkpointPosition.Load() < s.getCheckpointBytes() || !s.isCheckpointing.CompareAndSwap(false, true) {
 		return
 	}
 	s.runOnWorkers(func(_ int, w *worker, finished func()) {
@@ -51,6 +52,14 @@ func (s *ReplicaStore) checkpointIfDue() {
 			s.isCheckpointing.Store(false)
 		})
 	})
+}
+
+// getCheckpointBytes postpones a checkpoint that would log an applyBacklog again, if the disk has space.
+func (s *ReplicaStore) getCheckpointBytes() uint64 {
+	if s.applyBacklogCount.Load() > 0 && s.Runtime.GetDiskState() == api.DiskState_DISK_STATE_NORMAL {
+		return 2 * s.Settings.CheckpointBytes
+	}
+	return s.Settings.CheckpointBytes
 }
 
 // releaseOrphanedPages releases the pages, by partition ID, that no replica took at startup.

@@ -76,6 +76,7 @@ func (r *replica) handleDecodedMessage(fromNodeID uint64, message consensus.Mess
 		if message.GetTerm() >= r.log.Term {
 			r.setLaggingVoters(envelope.LaggingVoters)
 		}
+		r.postponeApply(&message)
 	case consensus.KindAppendResponse, consensus.KindHeartbeatResponse:
 		if r.leader != nil && message.GetTerm() == r.log.Term && !r.leader.observeResponse(fromNodeID, message, envelope) {
 			return
@@ -88,7 +89,7 @@ func (r *replica) handleDecodedMessage(fromNodeID uint64, message consensus.Mess
 	}
 }
 
-// processReady carries out all of Raft's output.
+// processReady carries out all of Raft's output. That excludes an applyBacklog.
 func (r *replica) processReady() { r.processOutput(false) }
 
 // processOutput is processReady, but with mayDefer a follower that catches up can leave
@@ -128,6 +129,7 @@ func (r *replica) handleOutput(output *consensus.Output) {
 		}
 	}
 	if output.HasSnapshot {
+		r.endApplyBacklog()
 		r.installSnapshot(output)
 		return
 	}
@@ -143,7 +145,7 @@ func (r *replica) handleOutput(output *consensus.Output) {
 		r.applyEntries(output.CommittedEntries)
 	}
 	if r.state != nil && !r.isPaused() {
-		r.worker.prefetcher.LoadEntries(r.state, output.NewEntries, r.leader != nil, &r.entryLoads)
+		r.loadNewEntries(output.NewEntries)
 	}
 	if output.ConfirmedRound != 0 && r.leader != nil {
 		r.leader.confirmations.CompleteRound(output.ConfirmedRound)
@@ -160,6 +162,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 		r.closeLeader()
 	}
 	if r.group.GetRole() == consensus.RoleLeader && r.leader == nil {
+		r.endApplyBacklog()
 		r.leader = newLeader(r)
 	}
 	if r.group.GetLeaderID() != 0 && r.leader == nil {

@@ -74,6 +74,7 @@ type replica struct {
 	// isOutputDeferred holds back Raft's output until the next turn.
 	isOutputDeferred bool
 	entryLoads       prefetch.EntryLoads
+	backlog          applyBacklog
 }
 
 func (w *worker) addReplica(descriptor *api.Descriptor, state *storage.Partition, log *raftlog.Log) *replica {
@@ -260,6 +261,7 @@ func (r *replica) updateCounted() {
 func (r *replica) close() {
 	w := r.worker
 	r.isRemoved = true
+	r.endApplyBacklog()
 	r.group.Close()
 	r.rejoin.Close()
 	w.directory.SetLeader(r.id, 0, r.log.Term)

@@ -56,13 +56,15 @@ type ReplicaStore struct {
 	// checkpointPosition is the log position of the last checkpoint.
 	checkpointPosition atomic.Uint64
 	isCheckpointing    atomic.Bool
-	digestPacer        digest.Pacer
-	snapshotSlots      *raftsnapshot.Slots
-	logStore           *logstore.Store
-	claims             *claims.Table
-	receipts           rejoin.Receipts
-	intactRanges       *rejoin.IntactRanges
-	recoveryLock       recoveryLock
+	// applyBacklogCount is the number of replicas with an applyBacklog.
+	applyBacklogCount atomic.Int64
+	digestPacer       digest.Pacer
+	snapshotSlots     *raftsnapshot.Slots
+	logStore          *logstore.Store
+	claims            *claims.Table
+	receipts          rejoin.Receipts
+	intactRanges      *rejoin.IntactRanges
+	recoveryLock      recoveryLock
 	// lossClocks is the last ListIncomplete with a clocks_id and clocks.
 	lossClocks    atomic.Pointer[api.ListIncomplete]
 	laggingVoters membership.LaggingRegistry

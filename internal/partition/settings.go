@@ -19,6 +19,9 @@ type Settings struct {
 	// handoff's bytes but aborts those transactions, and exists to measure that
 	// alternative; see journal/handoff.md.
 	DisableHandoff bool
+	// DisableRelief keeps the leaders of a failover on a saturated loop. It is set if the operator has
+	// turned balancing off; see journal/second-crash.md.
+	DisableRelief bool
 	// DeadTimeout is how long a voter is unhealthy before it becomes a learner.
 	DeadTimeout time.Duration
 

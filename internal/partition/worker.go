@@ -75,10 +75,12 @@ type worker struct {
 	outbox         *outbox
 	sendWindows    *replication.Windows
 	bulk           bulkScheduler
+	backlogs       applyBacklogs
 	batcher        *proposal.Batcher
 	permits        *admission.Window
 	switches       *handoff.Scheduler
 	drain          *handoff.DrainTracker
+	shares         leaderShares
 	followerBuffer []membership.FollowerProgress
 	commitDecoder  logpb.CommitDecoder
 	snapshots      *raftsnapshot.Service
@@ -144,6 +146,7 @@ func (w *worker) endTurn() {
 	}
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
+	w.scheduleApplyStep()
 	w.logs.SubmitRecords()
 	w.permits.GrantPermits()
 	if w.outbox.sendOpenFrames(); len(w.outbox.senders) > 0 && !w.loop.DeferOutput() {
@@ -182,6 +185,7 @@ func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessag
 		w.sendWindows.RecordQueueDelay(fromNodeID, w.loop.GetQueueDelay())
 		r.handleRaftMessage(fromNodeID, body.Raft)
 	case *peerpb.PeerMessage_TakeOver:
+		r.endApplyBacklog()
 		r.election.RequestTakeOver(body.TakeOver)
 		r.markDirty()
 	case *peerpb.PeerMessage_RecoveryProbe:

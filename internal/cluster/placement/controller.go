@@ -132,7 +132,7 @@ func (c *controller) hasSaturatedNode(ctx context.Context) bool {
 func (c *controller) pauseObservations(observed observation) {
 	c.quietMembership, c.quietDeadline = observed.membership, observed.time+quietIntervalCount*c.Settings.Interval
 	c.samplingIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(observed.reports)), func(id uint64) bool {
-		return len(observed.reports[id].LoopLoads) == 0 || !c.Settings.respondsToLoad()
+		return len(observed.reports[id].LoopLoads) == 0 || !c.Settings.RespondsToLoad()
 	})
 }
 

@@ -18,8 +18,8 @@ const (
 	minSplitFactor, minPartitionCount = 2, 16
 )
 
-// respondsToLoad is false if an operator has turned balancing off.
-func (s Settings) respondsToLoad() bool { return s.BalanceAfter <= DefaultSettings().BalanceAfter }
+// RespondsToLoad is false if an operator has turned balancing off.
+func (s Settings) RespondsToLoad() bool { return s.BalanceAfter <= DefaultSettings().BalanceAfter }
 
 // getLoop returns the loop of n that runs partitionID, or nil if n reports none.
 func (n *Node) getLoop(partitionID uint64) *Loop {
@@ -42,7 +42,7 @@ func (n *Node) getRequestRate() (rate float64) {
 func (p *planner) planHotPartitions() {
 	var hot []*partition
 	for _, part := range p.partitions {
-		if part.RequestRate > 0 && part.leader.getLoop(part.Id).IsOverloaded && part.isSettled() && p.respondsToLoad() {
+		if part.RequestRate > 0 && part.leader.getLoop(part.Id).IsOverloaded && part.isSettled() && p.RespondsToLoad() {
 			hot = append(hot, part)
 		}
 	}

@@ -70,7 +70,7 @@ func (p *planner) canRelieve(part *partition, to *node, meanLoad float64) bool {
 	// An idle partition relieves nothing, and one with most of the load only moves the saturation.
 	isSuitable := part.getLoad() >= minRelievingShare*from.leaderLoad/float64(len(from.led)) && 2*part.RequestRate <= from.getRequestRate()
 	return isSuitable && from.IsSaturated && !to.IsSaturated && !from.HasStaleLoad && !to.HasStaleLoad &&
-		to.weighLoad(to.leaderLoad) < maxRelieverLoad*meanLoad && p.respondsToLoad()
+		to.weighLoad(to.leaderLoad) < maxRelieverLoad*meanLoad && p.RespondsToLoad()
 }
 
 // planTransfer adds the transfer that evens the loads most, if any exceeds leaderTolerance.

@@ -44,7 +44,9 @@ type Group struct {
 	leaderID uint64
 	// snapshotIndex is that of an accepted snapshot until it is durable, and otherwise 0.
 	snapshotIndex uint64
-	isStarted     bool
+	// applyLimit is the argument of SetApplyLimit.
+	applyLimit uint64
+	isStarted  bool
 
 	nodeID, partitionID uint64
 	log                 *raftlog.Log

@@ -68,6 +68,11 @@ func (m *Message) GetSnapshotIndex() uint64 { return m.snapshot.GetMetadata().Ge
 // HasEntries reports whether the message is an append that is not empty.
 func (m *Message) HasEntries() bool { return len(m.entries) > 0 }
 
+// IsCatchUp reports whether the message is an append with entries that more committed ones follow.
+func (m *Message) IsCatchUp() bool {
+	return len(m.entries) > 0 && m.commitIndex > m.index+uint64(len(m.entries))
+}
+
 // IsRejection reports whether the message refuses an append or a vote.
 func (m *Message) IsRejection() bool { return m.isRejection }
 

@@ -70,16 +70,25 @@ func (g *Group) queueResponse(response Message) {
 	output.Responses = append(output.Responses, response)
 }
 
-// getApplyLimit returns the last entry that may be applied.
-func (g *Group) getApplyLimit() uint64 {
-	if g.snapshotIndex != 0 {
+// SetApplyLimit keeps the entries above index out of Output.CommittedEntries, unless index is 0.
+func (g *Group) SetApplyLimit(index uint64) { g.applyLimit = index }
+
+// GetApplyLimit returns the argument of SetApplyLimit.
+func (g *Group) GetApplyLimit() uint64 { return g.applyLimit }
+
+// getApplicableIndex returns the last entry that may be applied.
+func (g *Group) getApplicableIndex() uint64 {
+	switch {
+	case g.snapshotIndex != 0:
 		return 0
+	case g.applyLimit != 0:
+		return min(g.current.commitIndex, g.durableIndex, g.applyLimit)
 	}
 	return min(g.current.commitIndex, g.durableIndex)
 }
 
 // HasOutput reports whether TakeOutput may have anything to return.
-func (g *Group) HasOutput() bool { return g.output != nil || g.takenIndex < g.getApplyLimit() }
+func (g *Group) HasOutput() bool { return g.output != nil || g.takenIndex < g.getApplicableIndex() }
 
 // HasLeadershipChange reports whether the next TakeOutput changes the role, the leader or the term.
 func (g *Group) HasLeadershipChange() bool {
@@ -96,7 +105,7 @@ func (g *Group) TakeOutput() *Output {
 		output.term, output.lastIndex = current.term, g.getLastIndex()
 		output.lastTerm = g.getEntryTerm(output.lastIndex)
 	}
-	if limit := g.getApplyLimit(); g.takenIndex < limit {
+	if limit := g.getApplicableIndex(); g.takenIndex < limit {
 		if current.role != RoleLeader {
 			limit = min(limit, g.takenIndex+maxFollowerApplyCount)
 		}

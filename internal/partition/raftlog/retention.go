@@ -51,7 +51,8 @@ func (l *Log) ReleaseEntries() { l.releaseEntriesBeyond(l.store.getLogBudget()) 
 
 func (l *Log) releaseEntriesBeyond(budget int) {
 	// Compacting copies the remaining entries, so it waits for a worthwhile prefix.
-	const minPrefixBytes = 16 << 10
+	// Above the budget, that is only a part of the unapplied ones.
+	const minPrefixBytes, unappliedDivisor = 16 << 10, 4
 	s, retained, appliedIndex := l.store, l.retained, l.retained.consumer.GetAppliedIndex()
 	index, byteCount := min(l.ReplicatedIndex, appliedIndex), l.GetBytesAfter(0)
 	retained.releaseThrough(index)
@@ -59,7 +60,10 @@ func (l *Log) releaseEntriesBeyond(budget int) {
 		retained.reader.unloadThrough(appliedIndex)
 	}
 	if remaining := l.GetBytesAfter(index); byteCount > budget {
-		l.compact(max(index, min(l.findIndexForSize(budget/2), retained.savedIndex, appliedIndex)))
+		index = max(index, min(l.findIndexForSize(budget/2), retained.savedIndex, appliedIndex))
+		if remaining = l.GetBytesAfter(index); byteCount-remaining >= l.GetBytesAfter(appliedIndex)/unappliedDivisor {
+			l.compact(index)
+		}
 	} else if byteCount-remaining >= max(minPrefixBytes, remaining) {
 		l.compact(index)
 	}

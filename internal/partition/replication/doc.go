@@ -21,6 +21,8 @@
 // Catch-up credit returns only once the follower has also applied the preceding entries, so a
 // slow link, disk or loop slows the sender. A voter with a full disk may report less than it has
 // applied, and its credit then returns with the acknowledgement ([Follower.ReleaseAcknowledged]).
+// So does that of a follower for which the quorum waits, since it applies its catch-up later
+// ([Follower.PostponeApply]).
 //
 // A quorum does not wait for a node that catches up, so bulk entries could outrun it. The
 // partitions of a loop in which it lags share a [BulkLimiter]: a burst of 2 MiB, and then 1 MiB/s

@@ -33,6 +33,8 @@ type Follower struct {
 	matchIndex, appliedIndex uint64
 	hasLostData              bool
 	responseCount            int
+	// hasApplyBacklog is set from PostponeApply until the follower reports what it could have applied.
+	hasApplyBacklog bool
 	// dueApplyIndex is that of the last acknowledged append. The follower's applied index has
 	// been below it since overdueTime, if it is now.
 	dueApplyIndex uint64
@@ -108,6 +110,17 @@ func (f *Follower) releaseCredit(maxApplyIndex uint64) {
 // ReleaseAcknowledged returns the credit of the acknowledged appends without waiting for their apply.
 func (f *Follower) ReleaseAcknowledged() { f.releaseCredit(f.matchIndex) }
 
+// IsCreditAwaitingApply reports whether an acknowledged append still holds credit.
+func (f *Follower) IsCreditAwaitingApply() bool {
+	return len(f.inFlight) > 0 && f.inFlight[0].lastIndex <= f.matchIndex
+}
+
+// PostponeApply is ReleaseAcknowledged for a follower that applies its catch-up later.
+func (f *Follower) PostponeApply() {
+	f.ReleaseAcknowledged()
+	f.hasApplyBacklog = true
+}
+
 // HandleResponse processes an answer of the current term to an append or a heartbeat.
 func (f *Follower) HandleResponse(response Response, now time.Duration) {
 	appliedIndex := response.AppliedIndex
@@ -126,6 +139,7 @@ func (f *Follower) HandleResponse(response Response, now time.Duration) {
 		f.handleAcknowledgement(response.Index, now)
 	}
 	f.releaseCredit(appliedIndex)
+	f.hasApplyBacklog = f.hasApplyBacklog && f.IsApplyOverdue()
 	// Without progress the next tick asks, so that duplicate answers cannot multiply.
 	if f.isApplying() && (f.matchIndex > previousMatchIndex || appliedIndex > previousAppliedIndex) {
 		f.needsHeartbeat = true

@@ -30,6 +30,9 @@ func (f *Follower) IsRecovering() bool { return f.isRecovering }
 // entries that it could have applied by then.
 func (f *Follower) IsApplyOverdue() bool { return f.appliedIndex < f.dueApplyIndex }
 
+// HasApplyBacklog reports whether the follower has yet to apply a catch-up for which a quorum has waited.
+func (f *Follower) HasApplyBacklog() bool { return f.hasApplyBacklog }
+
 // GetOverdueTime returns since when IsApplyOverdue has held, if it does.
 func (f *Follower) GetOverdueTime() time.Duration { return f.overdueTime }
 
