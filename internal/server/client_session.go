@@ -100,7 +100,7 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadI
 		if unixSecond := request.GetGetNodeStatus().GetActivityAfter(); unixSecond != 0 {
 			sender = &activitySender{sender, s.activity.ListAfter(unixSecond)}
 		}
-		response := received.refusal
+		response, isOneWay := received.refusal, request.Id == 0
 		if response == nil && requests.Describe(request).Handler == requests.HandlerProcess {
 			response = &api.Response{BackupTaskState: s.backupTasks.HandleRequest(request.GetBackupTask())}
 		}
@@ -112,6 +112,9 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadI
 			response.Id = request.Id
 			sender.Send(response)
 			sender.Flush()
+		}
+		if isOneWay {
+			conn.AcknowledgeIfSparse()
 		}
 		if release != nil {
 			s.node.CallAfterHandling(request.PartitionId, maxHoldDuration, release)

@@ -109,6 +109,7 @@ func dialSession(ctx context.Context, connect connectFunction, address string, c
 			if s.hello = greeting; greeting.Kind == kindPeer && greeting.Class == env.ClassData {
 				s.hello.ReplyTimeout = getPeerUserTimeout(time.Since(startTime))
 			}
+			s.socket.awaitsAnswers = greeting.Kind == kindClient || s.hello.ReplyTimeout > 0
 			return classifyTLSError(s.sendHello())
 		})
 		if err != nil {

@@ -24,6 +24,9 @@ type socket struct {
 	backlogBytes atomic.Int64
 	// readBytes and writtenBytes count what the kernel has delivered and taken.
 	readBytes, writtenBytes atomic.Int64
+	input                   inputHistory
+	// awaitsAnswers is set on the dialer's end of a connection whose messages are answered on it.
+	awaitsAnswers bool
 
 	// polling is nil unless a loop reads the socket. It belongs to the reader, but abort reads its scheduler.
 	polling *polledInput
@@ -59,7 +62,9 @@ func (s *socket) Read(data []byte) (byteCount int, err error) {
 	} else {
 		byteCount, err = s.readDirectly(data)
 	}
-	s.readBytes.Add(int64(byteCount))
+	if s.readBytes.Add(int64(byteCount)); byteCount > 0 {
+		s.input.recordRead()
+	}
 	return byteCount, err
 }
 
@@ -72,6 +77,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	remainder := data
 	if s.drained == nil && len(data) > 0 {
+		s.prepareForAnswer()
 		byteCount, err := s.writeDirectly(data[:min(len(data), maxInlineBytes)])
 		if err != nil {
 			return 0, err

@@ -20,3 +20,5 @@ func writeNonblocking(descriptor uintptr, data []byte) (int, error) {
 func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(math.Ceil(timeout.Seconds())))
 }
+
+func setQuickAcknowledgement(uintptr, bool) {}

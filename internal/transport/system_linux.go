@@ -32,3 +32,12 @@ func transferBytes(trap, descriptor uintptr, data []byte, flags uintptr) (int, e
 func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
+
+// setQuickAcknowledgement with isQuick sends a pending acknowledgement. Without, it makes the connection interactive.
+func setQuickAcknowledgement(descriptor uintptr, isQuick bool) {
+	var value int32
+	if isQuick {
+		value = 1
+	}
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}

@@ -22,3 +22,5 @@ func (*systemCalls) bindSocket() {}
 func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return windows.SetsockoptInt(windows.Handle(descriptor), windows.IPPROTO_TCP, windows.TCP_MAXRT, int(math.Ceil(timeout.Seconds())))
 }
+
+func setQuickAcknowledgement(uintptr, bool) {}
