@@ -64,6 +64,8 @@ type Conn struct {
 	// it has maxInlineBytes, so that a sender never copies a long queue to grow it.
 	pending      []*buffer
 	pendingBytes int
+	// recentWriteBytes is the size of the largest write, halved for each later one.
+	recentWriteBytes int
 	// isWriting is set while one goroutine has the right to write to stream.
 	isWriting bool
 	// isFlushRequested tells that goroutine to write pending as well.
@@ -130,7 +132,7 @@ func (c *Conn) Enqueue(message proto.Message) error {
 		return ErrOverflow
 	}
 	if len(c.pending) == 0 || len(c.pending[len(c.pending)-1].data) >= maxInlineBytes {
-		c.pending = append(c.pending, acquireBuffer())
+		c.pending = append(c.pending, acquireBuffer(max(c.recentWriteBytes, c.pendingBytes)))
 	}
 	last := c.pending[len(c.pending)-1]
 	data, err := appendFrame(last.data, message, c.maxSendBytes)
@@ -183,6 +185,7 @@ func (c *Conn) writePending(isInline bool) {
 		batch := c.pending[0]
 		c.pending, c.pendingBytes = slices.Delete(c.pending, 0, 1), c.pendingBytes-len(batch.data)
 		c.isFlushRequested, c.writingBytes = len(c.pending) > 0, len(batch.data)
+		c.recentWriteBytes = max(c.recentWriteBytes/2, len(batch.data))
 		c.mutex.Unlock()
 		if _, err := c.stream.Write(batch.data); err != nil {
 			c.abort(err)

@@ -48,6 +48,17 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	})
 }
 
+func TestSmallMessagesToManyConnectionsTakeLittleMemory(t *testing.T) {
+	const connectionCount, maxBytesPerConnection = 3000, 4 << 10
+	capacityBytes := 0
+	for range connectionCount {
+		conn := &Conn{maxSendBytes: pooledBytes}
+		require.NoError(t, conn.Enqueue(newRequest(1, 100)))
+		capacityBytes += cap(conn.pending[0].data)
+	}
+	require.LessOrEqual(t, capacityBytes, connectionCount*maxBytesPerConnection)
+}
+
 func TestCloseTransmitsBufferedMessages(t *testing.T) {
 	const messageCount = 8
 	runWithAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {

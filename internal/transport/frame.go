@@ -20,6 +20,8 @@ const (
 	idleReadBytes = 2 << 10
 	// pooledBytes is the size of the buffers that busy connections borrow.
 	pooledBytes = 64 << 10
+	// smallBytes is that of the others' send buffers. One turn of a loop can answer thousands of clients.
+	smallBytes = 1 << 10
 	// maxPooledBytes bounds a buffer that returns to the pool, so that one large
 	// message does not pin its memory.
 	maxPooledBytes = 4 << 20
@@ -37,13 +39,24 @@ func (e *FrameSizeError) Error() string {
 // buffer is borrowed only while it holds data, which keeps idle connections small.
 type buffer struct{ data []byte }
 
-var bufferPool = sync.Pool{New: func() any { return &buffer{make([]byte, 0, pooledBytes)} }}
+var (
+	bufferPool      = sync.Pool{New: func() any { return &buffer{make([]byte, 0, pooledBytes)} }}
+	smallBufferPool = sync.Pool{New: func() any { return &buffer{make([]byte, 0, smallBytes)} }}
+)
 
-func acquireBuffer() *buffer { return bufferPool.Get().(*buffer) }
+// acquireBuffer returns a capacity of at least pooledBytes, unless expectedBytes is within smallBytes.
+func acquireBuffer(expectedBytes int) *buffer {
+	if expectedBytes <= smallBytes {
+		return smallBufferPool.Get().(*buffer)
+	}
+	return bufferPool.Get().(*buffer)
+}
 
 func (b *buffer) release() {
-	if cap(b.data) <= maxPooledBytes {
-		b.data = b.data[:0]
+	switch b.data = b.data[:0]; {
+	case cap(b.data) < pooledBytes:
+		smallBufferPool.Put(b)
+	case cap(b.data) <= maxPooledBytes:
 		bufferPool.Put(b)
 	}
 }
@@ -113,7 +126,7 @@ func (r *frameReader) fill(byteCount int) error {
 	isLarge := r.isBusy || byteCount > idleReadBytes
 	if isLarge {
 		if r.borrowed == nil {
-			r.borrowed = acquireBuffer()
+			r.borrowed = acquireBuffer(pooledBytes)
 		}
 		r.borrowed.data = slices.Grow(r.borrowed.data, byteCount)
 		storage = r.borrowed.data[:max(pooledBytes, byteCount)]
