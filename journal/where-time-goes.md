@@ -7,3 +7,164 @@ The main job takes about 180 cores for its servers alone, so one machine cannot 
 1. A rehearsal on a twentieth of the machines: does the measurement work there, can four nodes share a machine, and how many payments does one driver's network carry?
 2. On 600 nodes: how far is a payment from the bare round trips and syncs of the same machines, what do the machines do meanwhile, and who is last in each phase?
 3. Do the fixes for lost handoffs, slow clients and slow links remove the failures of [the earlier runs](full-scale.md)?
+
+## Method
+
+`e2e/fullsize` ran the job, and its `report.py` printed the tables below; docs/benchmarks.md has the steps. Beside the payments, each driver made 20 *bare payments* a second: a read at a random server machine, and then a commit that waits for that machine's sync and for the first of two others'. A fifth use two machines. They share the cores, the network and the disks with the real ones, and do nothing else, so they are the **limit** of a payment's latency here.
+
+| | Rehearsal | Full size |
+|---|---|---|
+| Build | 8d3b8301 with the phase counters | 56ef28eb |
+| Nodes, four on each six-core machine, in three zones | 36 | 600 |
+| Partitions; accounts | 1,800; 2.4 million | 30,000; 40 million |
+| Three-core drivers; feed readers | 6; 1 | 90; 14 |
+| Payments/s, with `--hot-payee-rate 2` and no client rebuild | 9,000 | 150,000 |
+
+The crash is a power loss of one machine with four nodes. The zone is cut off, loses its power 8 s later, and restarts after 25 s. **Both runs were disturbed:** steal time was a sixth of the servers' busy time at full size, and up to 76% on single machines. The machines differ in speed, and their network is a tunnel that uses their own cores. Each size ran once.
+
+The rehearsal failed no payment, and showed that four nodes fit on a machine. It also found that the large transaction needs 100 s, and that a cut scrape killed the sampler.
+
+## The first table: 56ef28eb, before the work on saturation
+
+63,060,208 payments committed in 420 s, and **none failed**. The balances, the ledger and all 14 parts of the feed verified.
+
+| Measure | Result | Limit | How the limit was counted |
+|---|---|---|---|
+| Typical payment outside the faults | 12.5 to 16.5 ms | 12.3 to 14.7 ms | The bare payments of the same phase. The ratio is 1.0 to 1.2 |
+| Its p99 | 62 to 100 ms | 67 to 99 ms | The same. The ratio is 0.8 to 1.1, since slow nodes give up their leaders, and bare payments avoid no machine |
+| The slowest outside the faults | **1.47 s** (target 1 s) | | It was the only one of 84 intervals above 1 s, apart from the zone's loss |
+| The slowest in the crash; in the zone's loss | 0.59 s; 1.51 s | 0.5 to 0.75 s | The failure detector's 450 to 700 ms, an election and a rerun |
+| Server CPU per payment, with the feed | 1.14 to 1.28 ms | 0.6 ms | A minimal replicated payment at 250/s per node, measured earlier on one machine, without a feed |
+| Storm of 60,000: drain; slowest commit | 1.7 s; 128 ms | | All survived. The bare bandwidth was not measured |
+| 500 MB across three switches: write; pause | 27 s; 47 ms | | Committed. The same |
+| Lag of the feed: median; beside that commit | 0.5 s; **43 s** | | Two readers also lagged by 26 and 32 s when their initial scans ended |
+
+The drivers' 1,136 switches paused for 19 ms at the median and 87 ms at p99. The nodes counted 69,000 planned switches in all, and none of the 13,477 takeovers without a handoff in their logs gave another reason than a lost leader. 1,153 attempts lost their context, and were rerun. The benchmark attributes 1,138 to a failover, and **counts 15 as switch aborts** because it could not date the term of their second partition. Each of the 15 had a failover on its first, within a second of the crash or the cut.
+
+### Payments, ms
+
+| Phase | Per second | Failed | p50 | p99 | Slowest | Bare p50 | Bare p99 | p99 by driver: 50% / 90% / last | Last driver |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 149,828 | 0 | 14.9 | 99.8 | 1,471 | 14.7 | 94.5 | 71.8 / 99.5 / 333 | 150 (6% steal) |
+| large transaction | 149,935 | 0 | 13.6 | 82.0 | 992 | 13.5 | 86.9 | 55.8 / 120 / 367 | 196 (30% steal) |
+| storm | 150,054 | 0 | 12.5 | 61.5 | 667 | 12.3 | 67.2 | 48.6 / 66.7 / 270 | 235 (59% steal) |
+| restart 0 | 149,994 | 0 | 15.4 | 76.5 | 696 | 13.6 | 77.4 | 63.7 / 80.6 / 300 | 235 (64% steal) |
+| restart 1 | 150,009 | 0 | 15.7 | 82.9 | 492 | 14.0 | 98.5 | 68.5 / 86.9 / 224 | 235 (57% steal) |
+| restart 2 | 149,894 | 0 | 16.5 | 81.9 | 865 | 13.7 | 87.1 | 68.0 / 84.4 / 283 | 235 (56% steal) |
+| crash | 150,058 | 0 | 16.3 | 82.3 | 591 | 13.8 | 82.6 | 61.8 / 75.0 / 313 | 193 (60% steal) |
+| crash return | 150,050 | 0 | 15.6 | 72.5 | 554 | 13.7 | 82.6 | 58.2 / 79.8 / 291 | 202 (56% steal) |
+| zone loss | 149,937 | 0 | 16.4 | 211 | 1,509 | 13.7 | 80.2 | 196 / 215 / 449 | 213 (65% steal) |
+| zone return | 149,979 | 0 | 15.7 | 82.4 | 834 | 13.3 | 86.6 | 70.9 / 82.6 / 483 | 187 (66% steal) |
+
+### Steps in the client, mean ms
+
+| Phase | Typical: driver | retries | read | commit | Slowest 1%: driver | retries | read | commit |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 0.34 | 0.01 | 3.3 | 8.1 | 5.5 | 0.06 | 43.0 | 58.7 |
+| large transaction | 0.35 | 0.00 | 3.3 | 7.9 | 5.8 | 0.02 | 44.7 | 56.6 |
+| storm | 0.34 | 0.00 | 3.3 | 7.8 | 1.5 | 0.01 | 17.4 | 30.3 |
+| restart 0 | 0.34 | 0.00 | 3.5 | 8.0 | 3.1 | 0.03 | 37.5 | 57.5 |
+| restart 1 | 0.35 | 0.00 | 3.6 | 8.0 | 3.0 | 0.03 | 36.1 | 60.8 |
+| restart 2 | 0.47 | 0.00 | 6.9 | 14.7 | 2.8 | 0.06 | 37.2 | 66.8 |
+| crash | 0.48 | 0.00 | 6.9 | 14.7 | 4.3 | 0.11 | 42.3 | 53.6 |
+| crash return | 0.35 | 0.00 | 3.5 | 8.0 | 3.3 | 0.03 | 37.7 | 54.5 |
+| zone loss | 0.49 | 0.00 | 5.8 | 15.8 | 2.3 | 11.9 | 219 | 60.2 |
+| zone return | 0.34 | 0.00 | 3.5 | 8.0 | 3.5 | 0.02 | 34.6 | 59.0 |
+
+### Phases on a leader, mean ms
+
+| Phase | admission | queue | lock_wait | execution | replication | idle | One sync | Slow, % | Their phases | Switches | Failovers |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 0.01 | 0.17 | 0.03 | 0.00 | 6.7 | 5.8 | 1.9 | 0.23 | 4.3 / 5.7 / 3.1 / 0.00 / 42.8 / 101 | 5,105 | 0 |
+| large transaction | 0.01 | 0.13 | 0.02 | 0.00 | 5.9 | 5.2 | 1.7 | 0.14 | 2.4 / 2.0 / 2.6 / 0.69 / 27.0 / 125 | 7,123 | 0 |
+| storm | 0.01 | 0.11 | 0.02 | 0.00 | 5.4 | 88.4 | 1.5 | 0.93 | 0.30 / 0.38 / 0.13 / 0.00 / 6.7 / 9,073 | 2,601 | 0 |
+| restart 0 | 0.01 | 0.19 | 0.03 | 0.00 | 6.4 | 5.6 | 1.7 | 0.12 | 3.6 / 4.2 / 2.7 / 0.00 / 41.6 / 89.3 | 12,469 | 0 |
+| restart 1 | 0.01 | 0.21 | 0.03 | 0.00 | 6.7 | 5.6 | 1.8 | 0.19 | 2.7 / 5.2 / 2.8 / 0.00 / 75.7 / 55.2 | 17,223 | 0 |
+| restart 2 | 0.01 | 0.26 | 0.03 | 0.00 | 6.8 | 5.9 | 1.8 | 0.23 | 3.8 / 8.6 / 3.8 / 0.00 / 94.4 / 61.8 | 17,164 | 0 |
+| crash | 0.02 | 0.24 | 0.03 | 0.00 | 6.5 | 5.9 | 1.8 | 0.12 | 8.9 / 5.9 / 2.9 / 0.00 / 41.4 / 82.3 | 1,229 | 305 |
+| crash return | 0.01 | 0.20 | 0.03 | 0.00 | 6.3 | 5.6 | 1.8 | 0.09 | 3.1 / 3.3 / 5.1 / 0.00 / 55.2 / 81.1 | 3,019 | 0 |
+| zone loss | 0.25 | 0.31 | 0.06 | 0.00 | 9.2 | 5.7 | 1.8 | 0.79 | 27.5 / 5.3 / 4.0 / 0.00 / 43.0 / 83.1 | 1,130 | 12,983 |
+| zone return | 0.02 | 0.26 | 0.03 | 0.00 | 6.8 | 5.6 | 1.7 | 0.14 | 5.9 / 10.4 / 3.0 / 0.00 / 45.7 / 79.7 | 1,876 | 0 |
+
+### Cores of the servers, %
+
+| Phase | User | System | Probes | Other | Steal | Disk wait | Idle | Run queue | µs per payment | Segments per payment | Resent, % |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 11.4 | 7.9 | 0.73 | 29.8 | 10.7 | 4.2 | 35.3 | 20.2 | 1,153 | 62.5 | 0.01 |
+| large transaction | 11.5 | 7.6 | 0.71 | 30.7 | 9.1 | 4.0 | 36.4 | 18.6 | 1,139 | 63.9 | 0.00 |
+| storm | 11.6 | 7.4 | 0.70 | 31.5 | 7.8 | 3.9 | 37.1 | 17.7 | 1,137 | 65.0 | 0.00 |
+| restart 0 | 11.6 | 7.3 | 1.1 | 29.8 | 9.3 | 4.2 | 36.7 | 19.3 | 1,126 | 59.9 | 0.00 |
+| restart 1 | 11.7 | 7.4 | 1.1 | 29.4 | 10.1 | 4.2 | 36.1 | 20.1 | 1,138 | 58.9 | 0.01 |
+| restart 2 | 12.1 | 7.8 | 1.1 | 29.2 | 9.5 | 4.2 | 36.1 | 21.8 | 1,189 | 58.3 | 0.00 |
+| crash | 12.4 | 7.7 | 1.1 | 28.7 | 9.2 | 3.9 | 36.9 | 21.4 | 1,203 | 59.3 | 0.00 |
+| crash return | 12.5 | 7.8 | 1.1 | 29.2 | 9.3 | 4.0 | 36.1 | 21.3 | 1,209 | 60.5 | 0.00 |
+| zone loss | 10.5 | 5.8 | 0.66 | 20.2 | 6.6 | 2.5 | 53.9 | 17.2 | 993 | 39.5 | 0.07 |
+| zone return | 13.5 | 8.3 | 1.2 | 28.2 | 9.0 | 4.5 | 35.4 | 25.3 | 1,283 | 58.6 | 0.00 |
+
+### Cores of the drivers, %
+
+| Phase | User | System | Probes | Other | Steal | Disk wait | Idle | Run queue | µs per payment | Segments per payment | Resent, % |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 8.4 | 7.2 | 0.66 | 23.7 | 8.5 | 0.00 | 51.4 | 16.5 | 282 | 15.0 | 0.01 |
+| large transaction | 8.4 | 6.0 | 0.66 | 23.8 | 8.8 | 0.00 | 52.3 | 15.6 | 260 | 15.0 | 0.01 |
+| storm | 8.4 | 5.8 | 0.64 | 24.0 | 7.1 | 0.00 | 54.1 | 14.4 | 256 | 15.0 | 0.01 |
+| restart 0 | 8.6 | 5.9 | 0.66 | 23.8 | 8.5 | 0.00 | 52.5 | 15.4 | 261 | 14.5 | 0.01 |
+| restart 1 | 8.7 | 5.9 | 0.66 | 23.6 | 9.7 | 0.00 | 51.4 | 16.1 | 262 | 14.5 | 0.01 |
+| restart 2 | 8.7 | 5.9 | 0.66 | 23.3 | 9.9 | 0.00 | 51.6 | 15.9 | 263 | 14.4 | 0.01 |
+| crash | 8.7 | 5.9 | 0.66 | 23.4 | 10.2 | 0.00 | 51.2 | 16.3 | 262 | 14.3 | 0.01 |
+| crash return | 8.9 | 5.9 | 0.67 | 23.5 | 9.7 | 0.00 | 51.4 | 16.1 | 267 | 14.4 | 0.01 |
+| zone loss | 9.1 | 6.0 | 0.57 | 23.4 | 9.7 | 0.00 | 51.2 | 16.8 | 272 | 14.3 | 0.31 |
+| zone return | 8.7 | 5.9 | 0.73 | 23.6 | 8.3 | 0.00 | 52.8 | 15.3 | 262 | 14.3 | 0.01 |
+
+### Completion, s
+
+| Step | Count | 50% | 90% | Last | Last machines |
+|---|--:|--:|--:|--:|--:|
+| load | 90 | 5.2 | 6.3 | 8.4 | 231 (53% steal), 198 (43% steal), 213 (59% steal) |
+| zone 0: no leaders | 189 | 0.41 | 0.43 | 0.69 | 23 (69% steal), 41 (2% steal), 32 (7% steal) |
+| zone 0: exited | 200 | 0.54 | 0.59 | 0.80 | 23 (65% steal), 46 (61% steal), 26 (43% steal) |
+| zone 0: recovered | 200 | 1.6 | 2.5 | 5.0 | 26 (43% steal), 23 (65% steal), 46 (61% steal) |
+| zone 0: followers current | 12 | 2.8 | 3.6 | 3.6 | 126 (19% steal), 103 (6% steal), 112 (16% steal) |
+| zone 1: no leaders | 179 | 0.41 | 0.43 | 0.81 | 52 (58% steal), 57 (41% steal), 84 (15% steal) |
+| zone 1: exited | 200 | 0.43 | 0.47 | 0.64 | 99 (60% steal), 58 (36% steal), 57 (29% steal) |
+| zone 1: recovered | 200 | 1.8 | 2.6 | 4.6 | 99 (60% steal), 60 (17% steal), 74 (19% steal) |
+| zone 1: followers current | 3 | 3.0 | 3.2 | 3.2 | 136 (2% steal), 131 (1% steal), 101 (10% steal) |
+| zone 2: no leaders | 179 | 0.41 | 0.60 | 1.0 | 123 (2% steal), 101 (23% steal), 141 (23% steal) |
+| zone 2: exited | 200 | 0.61 | 0.66 | 0.92 | 125 (31% steal), 147 (41% steal), 134 (45% steal) |
+| zone 2: recovered | 200 | 2.0 | 2.8 | 5.4 | 125 (31% steal), 147 (41% steal), 134 (45% steal) |
+| zone 2: followers current | 25 | 5.2 | 5.4 | 5.4 | 84 (12% steal), 65 (12% steal), 49 (12% steal) |
+| crash: all leaders known | 19 | 1.0 | 4.2 | 4.5 | 23 (76% steal), 119 (5% steal), 147 (35% steal) |
+| crash return: recovered | 4 | 3.8 | 3.8 | 3.8 | 77 (0% steal) |
+| crash return: followers current | 39 | 3.8 | 3.8 | 4.0 | 29 (8% steal), 41 (3% steal), 49 (16% steal) |
+| zone loss: all leaders known | 304 | 1.8 | 2.0 | 2.3 | 89 (46% steal), 142 (5% steal), 147 (38% steal) |
+| zone return: recovered | 200 | 3.2 | 6.2 | 19.2 | 23 (69% steal), 17 (73% steal), 26 (48% steal) |
+| zone return: followers current | 383 | 4.5 | 12.4 | 16.8 | 73 (28% steal), 87 (7% steal), 112 (6% steal) |
+| verify | 90 | 23.6 | 27.0 | 37.6 | 191 (36% steal), 195 (14% steal), 165 (10% steal) |
+
+### How to read them
+
+- Bare payments took 8.8 ms (p99 58 ms) before the load began. They omit the driver's wake-up, 0.3 ms of a typical payment.
+- *Typical* is the latency class of the median, and *slowest 1%* every class from that of the p99. Classes double, so a median just above 16 ms doubles that row.
+- A leader's `idle` is the time between two requests: the network and the client. The storm's open transactions dominate it in their phase. *Their phases* are those of the transactions above 100 ms, in the order of the columns.
+- *Other* is the machine's busy time outside the measured programs, which is the tunnel and the kernel's network threads. *Run queue* is the time in which a thread of the program waited for a core, and overlaps the other columns. The segments are all of the machine's, so they include the tunnel's own.
+- Completion counts nodes, or drivers for the load and the verification, from the start of the phase or from the SIGTERM. Gauges were read every 0.2 s. A node that showed no change is not counted. *Leaders known* covers followers too, and was later than the slowest payment.
+
+## What it shows
+
+**A payment waits for the network.** Of a typical 11.7 ms, 3.3 are the read's round trip and 8.1 the commit, which is another round trip, one to a follower, and a sync of 1.9 ms. It waits 0.17 ms for the event loop, 0.03 ms for locks and 0.01 ms for a permit. No change of coordination can gain more than a few percent, apart from dropping a round trip, which `Apply` already does.
+
+**The machines compute little.** Their nodes use 19% of the cores, the tunnel 30%, and 11% is stolen. By profiles of 15 nodes in the steady phase, the 1.15 ms of a payment are:
+
+| Computing | Scheduling and polling | Socket calls | Disk calls | The feed's own code | Collection, scrapes |
+|--:|--:|--:|--:|--:|--:|
+| 600 µs | 170 µs | 160 µs | 130 µs | 65 µs | 20 µs |
+
+A saturated payment costs 145 µs in all, so the same code probably runs on cold caches here. The tunnel adds 1.8 ms, which follows the number of packets.
+
+**The last ones were on starved machines.** In every phase but the first two, the last driver had 56 to 66% of steal time, and the last nodes to exit or recover mostly had 40 to 73%. After the zone's return, half of its nodes had recovered in 3 s and 90% in 6 s, but the last took 19 s, at 69%. The payments above 1 s in the steady phase fell into an interval in which two servers with 59 and 64% had syncs of 11 and 20 ms, and most of the slow replications. Between 17 and 50 nodes were reported as overloaded at any time outside the zone's loss, and 749 verdicts of a contended CPU moved their leaders away. That mechanism already is "move the slow ones' work"; what remains is the second or two until its verdict.
+
+## Twice the load
+
+The same cluster then ran 300,000 payments/s for 25 s, without the feed's readers. **None of 7.6 million failed,** and the data verified. The median was 31 ms, the nodes used 24% of their machines' cores, and 31% stayed idle.
+
+Two drivers with 40% of steal time saturated their own tunnels. Their medians rose to 2.5 and 3.1 s, their slowest payment took **24.5 s**, and 685 of their attempts timed out. Among the other 88 drivers, the p99 was 237 ms, but 1,700 payments took over 4 s and the slowest **17.6 s**, almost all of it in the read. The leaders' slow transactions waited for permits, for locks and for their clients, not for replication. Each slow driver sent a node only five transactions a second, which is the known gap in the detection of slow clients. So the first thing to break at this size is still a client's own link.

@@ -21,6 +21,8 @@ from layout import DRAIN_SECONDS, LOST_ZONE, PHASES, SERIES_SECONDS, ZONE_COUNT,
 Record = dict[str, Any]
 Sums = collections.defaultdict[str, float]
 SERVER_PHASES = ("admission", "queue", "lock_wait", "execution", "replication", "idle")
+# A fault takes effect and is noticed within this time.
+MAX_DETECTION_SECONDS = 3
 STEPS = ("driver_us", "retry_us", "statement_us", "commit_us")
 
 layout = read_layout(pathlib.Path(sys.argv[1]))
@@ -176,6 +178,20 @@ def find_last_time(index: int, node_id: int, window: tuple[int, int], is_pending
     return window[1] if was_pending else end_time
 
 
+def find_failover_time(index: int, node_id: int, fault_time: int) -> float | None:
+    """Returns when the node knew all leaders again, if it lost some to the fault. Later switches also hide a leader briefly."""
+    is_leaderless = False
+    for sample in samples[index]:
+        if sample.get("node") == node_id and sample.get("gauges") and sample["time"] >= fault_time:
+            if sample["gauges"].get("leaderless_replicas"):
+                is_leaderless = True
+            elif is_leaderless:
+                return float(sample["time"])
+        if sample["time"] > fault_time + MAX_DETECTION_SECONDS and not is_leaderless:
+            break
+    return None
+
+
 def list_completion_row(name: str, window: tuple[int, int], times: Iterable[tuple[float | None, int]], origin: float) -> list[object]:
     durations = sorted((time - origin, index) for time, index in times if time is not None)
     last_machines = list(dict.fromkeys(index for _, index in reversed(durations)))[:3]
@@ -210,7 +226,8 @@ def list_completion_rows() -> Iterator[list[object]]:
         yield list_gauge_row(f"zone {zone}: followers current", servers, restart, has_absent_replicas)
     survivors = [index for index in servers if layout.get_zone(index) != LOST_ZONE]
     for fault, recovery, observers in ("crash", "crash return", servers), ("zone loss", "zone return", survivors):
-        yield list_gauge_row(f"{fault}: all leaders known", observers, windows[fault], lambda gauges: gauges.get("ready") and gauges.get("leaderless_replicas"))
+        times = ((find_failover_time(index, node_id, PHASES[fault]), index) for index in observers for node_id in layout.list_node_ids(index))
+        yield list_completion_row(f"{fault}: all leaders known", windows[fault], times, PHASES[fault])
         yield list_gauge_row(f"{recovery}: recovered", servers, windows[recovery], is_recovering)
         yield list_gauge_row(f"{recovery}: followers current", servers, windows[recovery], has_absent_replicas)
     yield list_event_row("verify", "verify", (PHASES["end"], 3600), "seconds", 0)
