@@ -596,6 +596,8 @@ type ChangePosition struct {
 	// Empty for the position before all transactions of timestamp.
 	TransactionId []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The reader has the transaction's changes of all lower keys, whatever their sequence.
+	ResumeKey     []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *ChangePosition) GetSequence() uint64 {
 	return 0
 }
 
+func (x *ChangePosition) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
 // Reads the change logs of the partitions that the addressed partition's event loop leads. Those whose clocks
 // are behind first log the current time. Answered with change_pages.
 type ReadChanges struct {
@@ -658,9 +667,11 @@ type ReadChanges struct {
 	FeedId  uint64                 `protobuf:"fixed64,1,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
 	Queries []*ChangeQuery         `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`
 	// The highest ChangePages.max_clock that the reader has received.
-	MaxClock      int64 `protobuf:"varint,3,opt,name=max_clock,json=maxClock,proto3" json:"max_clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxClock int64 `protobuf:"varint,3,opt,name=max_clock,json=maxClock,proto3" json:"max_clock,omitempty"`
+	// The reader repeats ChangePosition.resume_key, so a large transaction can be read before it is in the log.
+	AcceptsIntents bool `protobuf:"varint,4,opt,name=accepts_intents,json=acceptsIntents,proto3" json:"accepts_intents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadChanges) Reset() {
@@ -712,6 +723,13 @@ func (x *ReadChanges) GetMaxClock() int64 {
 		return x.MaxClock
 	}
 	return 0
+}
+
+func (x *ReadChanges) GetAcceptsIntents() bool {
+	if x != nil {
+		return x.AcceptsIntents
+	}
+	return false
 }
 
 type ChangeQuery struct {
@@ -968,15 +986,18 @@ const file_feed_proto_rawDesc = "" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x03R\x0estartTimestamp\"Z\n" +
 	"\tSyncFeeds\x120\n" +
 	"\acatalog\x18\x01 \x01(\v2\x16.handoffdb.FeedCatalogR\acatalog\x12\x1b\n" +
-	"\tmin_clock\x18\x02 \x01(\x03R\bminClock\"q\n" +
+	"\tmin_clock\x18\x02 \x01(\x03R\bminClock\"\x90\x01\n" +
 	"\x0eChangePosition\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"u\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\"\x9e\x01\n" +
 	"\vReadChanges\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x120\n" +
 	"\aqueries\x18\x02 \x03(\v2\x16.handoffdb.ChangeQueryR\aqueries\x12\x1b\n" +
-	"\tmax_clock\x18\x03 \x01(\x03R\bmaxClock\"\xd9\x01\n" +
+	"\tmax_clock\x18\x03 \x01(\x03R\bmaxClock\x12'\n" +
+	"\x0faccepts_intents\x18\x04 \x01(\bR\x0eacceptsIntents\"\xd9\x01\n" +
 	"\vChangeQuery\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -113,7 +113,7 @@ func (r *Reader) planGroups(phases phaseRange) []*group {
 			key.voters = fmt.Sprint(route.Partition.GetVoters())
 		}
 		list.addQuery(key, s, route, &api.ChangeQuery{
-			PartitionId: s.partitionID, Start: s.start, End: s.end, Position: s.next.Encode(), MaxBytes: uint32(pageBytes), RequiresProgress: index == 0,
+			PartitionId: s.partitionID, Start: s.start, End: s.end, Position: s.next.encode(), MaxBytes: uint32(pageBytes), RequiresProgress: index == 0,
 		})
 	}
 	return list.groups
@@ -121,7 +121,7 @@ func (r *Reader) planGroups(phases phaseRange) []*group {
 
 // startGroup addresses the first partition, whose leader the router finds.
 func (r *Reader) startGroup(batch *router.Batch, g *group) {
-	read := &api.ReadChanges{FeedId: r.Feed.Id, Queries: g.queries, MaxClock: r.maxClock}
+	read := &api.ReadChanges{FeedId: r.Feed.Id, Queries: g.queries, MaxClock: r.maxClock, AcceptsIntents: true}
 	batch.Start(&router.Call{Owner: g, Request: &api.Request{PartitionId: g.queries[0].PartitionId, Body: &api.Request_ReadChanges{ReadChanges: read}}})
 }
 

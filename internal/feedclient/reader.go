@@ -72,7 +72,7 @@ type Reader struct {
 func NewReader(ctx context.Context, config Config) (*Reader, error) {
 	r := &Reader{Config: config, resolvedTimestamp: config.After, loopCountsByNodeID: map[uint64]uint64{}}
 	var err error
-	r.sources, err = r.lookUpSources(ctx, config.Start, config.End, changes.NewPositionAfter(config.After))
+	r.sources, err = r.lookUpSources(ctx, config.Start, config.End, queryPosition{Position: changes.NewPositionAfter(config.After)})
 	return r, err
 }
 

@@ -9,11 +9,10 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/protocol/changes"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
-func (r *Reader) lookUpSources(ctx context.Context, start, end []byte, position changes.Position) (sources []*source, err error) {
+func (r *Reader) lookUpSources(ctx context.Context, start, end []byte, position queryPosition) (sources []*source, err error) {
 	spans, err := r.Router.LookupRange(ctx, start, end, 0)
 	for _, span := range spans {
 		s := &source{partitionID: span.Id, next: position, isTruncated: true}

@@ -8,12 +8,24 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
 )
 
+// queryPosition is an api.ChangePosition.
+type queryPosition struct {
+	changes.Position
+	resumeKey string
+}
+
+func (p queryPosition) encode() *api.ChangePosition {
+	message := p.Encode()
+	message.ResumeKey = []byte(p.resumeKey)
+	return message
+}
+
 // source is a key range whose next changes are in the log of one partition.
 type source struct {
 	partitionID uint64
 	start, end  []byte
 	// next is the position of the next query.
-	next changes.Position
+	next queryPosition
 	// head is the first buffered record, and has no body if there is none. pages holds the others.
 	head  changes.Record
 	pages [][]byte
@@ -32,7 +44,7 @@ func (s *source) isEmpty() bool { return len(s.head.Body) == 0 }
 // getPosition returns a lower bound of all undelivered changes of the source.
 func (s *source) getPosition() changes.Position {
 	if s.isEmpty() {
-		return s.next
+		return s.next.Position
 	}
 	return s.head.Position
 }
@@ -54,7 +66,8 @@ func (s *source) addPage(page *api.ChangePage) error {
 	// A page within one transaction covers no time.
 	coveredTime := max(time.Duration(page.NextPosition.GetTimestamp()-s.next.Timestamp), time.Millisecond)
 	s.byteRate = float64(len(page.Records)) / coveredTime.Seconds()
-	if s.next, s.isRedirected = changes.DecodePosition(page.NextPosition), false; len(page.Records) > 0 {
+	s.next = queryPosition{changes.DecodePosition(page.NextPosition), string(page.NextPosition.GetResumeKey())}
+	if s.isRedirected = false; len(page.Records) > 0 {
 		s.pages = append(s.pages, page.Records)
 	}
 	if s.isEmpty() {
@@ -85,7 +98,7 @@ func (s *source) takeRecord(list []changes.Change) ([]changes.Change, error) {
 	return list, s.decodeHead()
 }
 
-// compareSources breaks ties by key, so that a transaction's changes have the same order in every read.
+// compareSources breaks ties by key, so that a transaction's partitions have the same order in every read.
 func compareSources(a, b *source) int {
 	if order := a.getPosition().CompareTransactions(b.getPosition()); order != 0 {
 		return order

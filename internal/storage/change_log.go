@@ -1,10 +1,15 @@
 package storage
 
 import (
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/storage/changelog"
 )
 
 // changeBuffer is the changelog.Buffer of a Store.
@@ -13,20 +18,55 @@ type changeBuffer struct{ store *Store }
 func (b changeBuffer) Set(key, value []byte)       { b.store.set(key, value) }
 func (b changeBuffer) DeleteSpan(span engine.Span) { b.store.deleteSpan(span) }
 
-// GetResolvedTimestamp returns the timestamp up to which the change log is complete. It follows from the
-// applied entries alone, so it binds every later leader and both halves of a split.
-func (p *Partition) GetResolvedTimestamp() int64 {
+// GetCommittedTimestamp returns the timestamp up to which each change is in the change log or a committed intent.
+// It follows from the applied entries alone, so it binds every later leader and both halves of a split.
+func (p *Partition) GetCommittedTimestamp() int64 {
 	timestamp := p.Clock.GetClosedTimestamp()
 	if p.entryPosition > 0 {
 		// The clock may be the timestamp of a partly applied commit.
 		timestamp = min(timestamp, p.State.Clock-1)
 	}
+	return timestamp
+}
+
+// GetResolvedTimestamp returns the timestamp up to which the change log alone is complete.
+func (p *Partition) GetResolvedTimestamp() int64 {
+	timestamp := p.GetCommittedTimestamp()
 	for _, owner := range p.State.Owners {
 		if owner.CommitTimestamp != 0 {
 			timestamp = min(timestamp, owner.CommitTimestamp-1)
 		}
 	}
 	return timestamp
+}
+
+// ListCommittedIntents flushes the store if its result is not empty. It must therefore precede each
+// changelog.Log.OpenRead, of any partition, that uses the same engine snapshot.
+func (p *Partition) ListCommittedIntents() (committed []changelog.CommittedIntents) {
+	for _, owner := range p.Intents.listLayers(View{}) {
+		p.store.Flush()
+		intents, owner := Intents{keySpace: p.Intents.keySpace}, proto.CloneOf(owner)
+		listChanges := func(source engine.Reader, start, end []byte) iter.Seq[changes.Change] {
+			return func(yield func(changes.Change) bool) { intents.visitChanges(source, owner, start, end, yield) }
+		}
+		committed = append(committed, changelog.CommittedIntents{Header: makeIntentHeader(owner), ListChanges: listChanges})
+	}
+	return committed
+}
+
+// visitChanges uses only the partition's ID, so it may run on any goroutine.
+func (i *Intents) visitChanges(source engine.Reader, owner *logpb.IntentOwner, start, end []byte, visit func(changes.Change) bool) {
+	span, hasKeys := i.makeIntentSpan(owner, start, end)
+	if !hasKeys {
+		return
+	}
+	iterator := source.NewIterator(span)
+	defer iterator.Close()
+	for iterator.Next() {
+		if !visit(makeChange(decodeIntent(iterator.Key()[intentPrefixLength:], iterator.Value()))) {
+			return
+		}
+	}
 }
 
 // NewEngineSnapshot returns the node's engine without the buffered writes. The caller must close it.
@@ -66,15 +106,21 @@ func (p *Partition) logWrite(record *logpb.TransactionRecord, write *api.Mutatio
 		}
 	}
 	position := changes.Position{Timestamp: timestamp, TransactionID: id}
-	p.logMutation(changes.Record{Position: position, LogIndex: p.State.AppliedIndex + 1, ParticipantCount: countParticipants(record)}, write)
+	change := makeChange(write)
+	p.Changes.AddChange(changes.Record{Position: position, LogIndex: p.State.AppliedIndex + 1, ParticipantCount: countParticipants(record)}, &change, false)
 }
 
 // logIntent logs a committed intent when it becomes a row.
 func (p *Partition) logIntent(owner *logpb.IntentOwner, intent *api.Mutation) {
 	if p.Changes.IsEnabled() {
-		position := changes.Position{Timestamp: owner.CommitTimestamp, TransactionID: api.TransactionID(owner.Id)}
-		p.logMutation(changes.Record{Position: position, LogIndex: owner.CommitIndex, ParticipantCount: owner.ParticipantCount}, intent)
+		change := makeChange(intent)
+		p.Changes.AddChange(makeIntentHeader(owner), &change, true)
 	}
+}
+
+func makeIntentHeader(owner *logpb.IntentOwner) changes.Record {
+	position := changes.Position{Timestamp: owner.CommitTimestamp, TransactionID: api.TransactionID(owner.Id)}
+	return changes.Record{Position: position, LogIndex: owner.CommitIndex, ParticipantCount: owner.ParticipantCount}
 }
 
 var changeKinds = [...]changes.Kind{
@@ -83,6 +129,6 @@ var changeKinds = [...]changes.Kind{
 	api.MutationKind_MUTATION_KIND_ADD:    changes.KindAdd,
 }
 
-func (p *Partition) logMutation(header changes.Record, write *api.Mutation) {
-	p.Changes.AddChange(header, &changes.Change{Kind: changeKinds[write.Kind], Key: write.Key, Value: write.Value, Delta: write.Delta})
+func makeChange(write *api.Mutation) changes.Change {
+	return changes.Change{Kind: changeKinds[write.Kind], Key: write.Key, Value: write.Value, Delta: write.Delta}
 }

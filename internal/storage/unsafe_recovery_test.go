@@ -26,6 +26,6 @@ func TestFeedEndsBelowPreparedTransactionThatLossDiscards(t *testing.T) {
 		applyCommand(p, &logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: 30}})
 
 		query := &api.ChangeQuery{Position: changes.NewPositionAfter(timestamp - 1).Encode(), MaxBytes: 1 << 10}
-		require.Equal(t, expected, p.Changes.OpenRead(7, query, p.GetResolvedTimestamp()).ReadPage(source).Status, "after the outcome %v", outcome)
+		require.Equal(t, expected, p.Changes.OpenRead(7, query, p.GetResolvedTimestamp(), nil).ReadPage(source).Status, "after the outcome %v", outcome)
 	}
 }

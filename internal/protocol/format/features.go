@@ -17,6 +17,9 @@ const ConditionReports Feature = 4
 // FiveVoters lets a partition grow to five voters, whose Raft messages carry recovery counts.
 const FiveVoters Feature = 4
 
+// IntentChanges lets a feed read committed intents, since every leader obeys an api.ChangePosition.ResumeKey.
+const IntentChanges Feature = 5
+
 // JointResizes changes between three and five voters in one joint quorum, which an api.Resize describes.
 const JointResizes Feature = 5
 

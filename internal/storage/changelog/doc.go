@@ -6,11 +6,18 @@
 // A transaction on several partitions is applied after later ones, so changes arrive out of timestamp order.
 // The caller supplies the resolved timestamp, at and below which none can arrive any more. A read ends there.
 //
-// Invariant: no change is added at or below a resolved timestamp that a read has reported. AddChange asserts it.
+// Invariant: no change is added at or below a resolved timestamp that a read has reported, unless the read
+// had it among its intents. AddChange asserts it.
 //
 // Changes stay in memory until the store's next flush, which writes them as blocks, keyed by their last
 // position. A record shares a block only if no other can ever fall between them, so blocks never overlap, and a
 // read is one seek. Replicas flush at different times, and hold the same changes in different blocks.
+//
+// # Large transactions
+//
+// Their changes are logged as their intents become rows, which takes many entries. A reader need not wait for
+// that: at the end of a transaction's logged changes it continues with the remaining intents, in key order. Its
+// position then also has a key, below which it skips the changes that are logged later.
 //
 // # Splits
 //

@@ -38,8 +38,8 @@ type Log struct {
 	unsaved []unsavedRecord
 	// savedClock bounds the timestamps in the engine.
 	savedClock int64
-	// reportedTimestamp is the highest resolved timestamp of a read.
-	reportedTimestamp int64
+	// reportedTimestamp is the highest resolved timestamp of a read, and reportedLogTimestamp that of one without intents.
+	reportedTimestamp, reportedLogTimestamp int64
 	// observationTimes holds the monotonic time at which PlanTrim first saw each ChangeSegment.LastClock.
 	observationTimes map[int64]time.Duration
 }
@@ -66,9 +66,10 @@ func New(partition *logpb.PartitionState, buffer Buffer, arena *Arena, keyPrefix
 func (l *Log) IsEnabled() bool { return len(l.partition.ChangeLog.GetFeeds()) > 0 }
 
 // AddChange logs a change of the transaction in header, whose sequence and body are ignored. The log must be enabled.
-func (l *Log) AddChange(header changes.Record, change *changes.Change) {
+// isIntent is set if the change was among the CommittedIntents until now.
+func (l *Log) AddChange(header changes.Record, change *changes.Change, isIntent bool) {
 	state := l.partition.ChangeLog
-	if header.Timestamp <= l.reportedTimestamp {
+	if header.Timestamp <= l.reportedLogTimestamp || header.Timestamp <= l.reportedTimestamp && !isIntent {
 		panic(fmt.Errorf("partition %d has a change at %d, but has reported %d as resolved", l.partition.Partition.Id, header.Timestamp, l.reportedTimestamp))
 	}
 	if header.Timestamp <= state.TrimmedTimestamp || !l.isSubscribed(change) {

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -21,27 +22,31 @@ type Read struct {
 	unsaved    []unsavedRecord
 	// keyPrefix is nil if the engine has no change of the read.
 	keyPrefix []byte
+	// intents, if not nil, are those of the last transaction before end.
+	intents *CommittedIntents
 }
 
-// OpenRead prepares query, without reading the engine.
-func (l *Log) OpenRead(feedID uint64, query *api.ChangeQuery, resolvedTimestamp int64) *Read {
+// OpenRead prepares query, without reading the engine. Up to resolvedTimestamp, each change must be in the
+// log or in committed, which the Read retains.
+func (l *Log) OpenRead(feedID uint64, query *api.ChangeQuery, resolvedTimestamp int64, committed []CommittedIntents) *Read {
 	read := &Read{query: query, start: changes.DecodePosition(query.Position)}
 	maxTimestamp, refusal := l.checkQuery(feedID, query)
 	if read.page = refusal; refusal != nil {
 		return read
 	}
-	l.reportedTimestamp = max(l.reportedTimestamp, resolvedTimestamp)
+	if l.reportedTimestamp = max(l.reportedTimestamp, resolvedTimestamp); len(committed) == 0 {
+		l.reportedLogTimestamp = max(l.reportedLogTimestamp, resolvedTimestamp)
+	}
 	read.end = changes.NewPositionAfter(min(maxTimestamp, resolvedTimestamp))
-	if read.end.Compare(read.start) <= 0 {
-		read.page = &api.ChangePage{NextPosition: query.Position}
-		return read
+	if read.end.Compare(read.start) <= 0 || !read.endAtIntents(committed, l.partition.ChangeLog.NextSequence) {
+		return &Read{query: query, page: &api.ChangePage{NextPosition: query.Position}}
 	}
 	read.page = &api.ChangePage{NextPosition: read.end.Encode()}
-	if maxTimestamp <= resolvedTimestamp {
+	if maxTimestamp <= resolvedTimestamp || read.intents != nil {
 		read.page.Status = api.ChangePageStatus_CHANGE_PAGE_STATUS_TRUNCATED
 	}
 	for _, record := range l.unsaved {
-		if record.Timestamp >= read.start.Timestamp && record.Timestamp < read.end.Timestamp {
+		if record.Timestamp >= read.start.Timestamp && record.Compare(read.end) < 0 {
 			read.unsaved = append(read.unsaved, record)
 		}
 	}
@@ -94,35 +99,68 @@ func (l *Log) getLastOwnedTimestamp(bounds *api.Descriptor) (timestamp int64) {
 
 // ReadPage may run on any goroutine, once. source is the engine as of OpenRead.
 func (r *Read) ReadPage(source engine.Reader) *api.ChangePage {
-	bounds, maxBytes := &api.Descriptor{Start: r.query.Start, End: r.query.End}, int(r.query.MaxBytes)
-	var body []byte
-	visitedBytes, isFull := 0, false
+	w := pageWriter{Read: r, bounds: &api.Descriptor{Start: r.query.Start, End: r.query.End}}
 	for record := range r.listRecords(source) {
-		body = body[:0]
-		for position, remainder := record.Position, record.Body; len(remainder) > 0 && !isFull; position.Sequence++ {
-			change, next := mustDecode(changes.DecodeChange(remainder))
-			changeBytes := len(remainder) - len(next)
-			if remainder = next; position.Compare(r.start) < 0 {
-				continue
-			}
-			isFull = len(r.page.Records)+changes.MaxHeaderBytes+len(body)+changeBytes > maxBytes || visitedBytes > visitedBytesFactor*maxBytes
-			if isFull = isFull && (visitedBytes > 0 || !r.query.RequiresProgress); isFull {
-				r.page.Status, r.page.NextPosition = api.ChangePageStatus_CHANGE_PAGE_STATUS_TRUNCATED, position.Encode()
-			} else if visitedBytes += changeBytes; affectsRange(&change, bounds) {
-				if change.Kind == changes.KindDeleteRange {
-					change.Key, change.End = bounds.ClampRange(change.Key, change.End)
-				}
-				body = changes.AppendChange(body, &change)
-			}
-		}
-		if record.Body = body; len(body) > 0 {
-			r.page.Records = changes.AppendRecord(r.page.Records, &record)
-		}
-		if isFull {
-			break
+		if w.addRecord(record); w.isTruncated {
+			return r.page
 		}
 	}
+	if r.intents != nil {
+		w.addIntents(source)
+	}
 	return r.page
+}
+
+// pageWriter fills the page of a Read.
+type pageWriter struct {
+	*Read
+	bounds *api.Descriptor
+	// body holds the changes of the next record.
+	body         []byte
+	visitedBytes int
+	isTruncated  bool
+}
+
+// isFull reports whether the page ends before a change with which the next record would have bodyBytes.
+func (w *pageWriter) isFull(bodyBytes int) bool {
+	maxBytes := int(w.query.MaxBytes)
+	isFull := len(w.page.Records)+changes.MaxHeaderBytes+bodyBytes > maxBytes || w.visitedBytes > visitedBytesFactor*maxBytes
+	return isFull && (w.visitedBytes > 0 || !w.query.RequiresProgress)
+}
+
+func (w *pageWriter) truncatePage(position changes.Position, resumeKey []byte) {
+	w.isTruncated, w.page.Status, w.page.NextPosition = true, api.ChangePageStatus_CHANGE_PAGE_STATUS_TRUNCATED, position.Encode()
+	w.page.NextPosition.ResumeKey = resumeKey
+}
+
+func (w *pageWriter) endRecord(header changes.Record) {
+	if header.Body = w.body; len(w.body) > 0 {
+		w.page.Records = changes.AppendRecord(w.page.Records, &header)
+	}
+	w.body = w.body[:0]
+}
+
+func (w *pageWriter) addRecord(record changes.Record) {
+	resumeKey := w.getResumeKey(record.Position)
+	for position, remainder := record.Position, record.Body; len(remainder) > 0 && !w.isTruncated; position.Sequence++ {
+		change, next := mustDecode(changes.DecodeChange(remainder))
+		changeBytes := len(remainder) - len(next)
+		switch remainder = next; {
+		case position.Compare(w.start) < 0:
+		case bytes.Compare(change.Key, resumeKey) < 0 && w.visitedBytes <= visitedBytesFactor*int(w.query.MaxBytes):
+			w.visitedBytes += changeBytes
+		case w.isFull(len(w.body) + changeBytes):
+			w.truncatePage(position, resumeKey)
+		default:
+			if w.visitedBytes += changeBytes; affectsRange(&change, w.bounds) {
+				if change.Kind == changes.KindDeleteRange {
+					change.Key, change.End = w.bounds.ClampRange(change.Key, change.End)
+				}
+				w.body = changes.AppendChange(w.body, &change)
+			}
+		}
+	}
+	w.endRecord(record)
 }
 
 // listRecords merges the saved and unsaved records before r.end. The first ones may precede r.start.

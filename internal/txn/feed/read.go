@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/storage/changelog"
@@ -99,13 +100,30 @@ func (s *Service) recordLag(feedID uint64, result *api.ChangePages) {
 	}
 }
 
+// listCommittedIntents returns the intents that request may read, by the index of the query.
+func (s *Service) listCommittedIntents(request *api.ReadChanges) map[int][]changelog.CommittedIntents {
+	intentsByIndex := map[int][]changelog.CommittedIntents{}
+	for index, query := range request.Queries {
+		queried := s.Registry.findServing(query.PartitionId)
+		if queried != nil && queried.leader.Partition.Intents.HasUnresolved() && request.AcceptsIntents && s.Cluster.IsActive(format.IntentChanges) {
+			intentsByIndex[index] = queried.leader.Partition.ListCommittedIntents()
+		}
+	}
+	return intentsByIndex
+}
+
 // openRead returns a function that must be called once, on any goroutine.
 func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Response) {
 	result, reads := &api.ChangePages{LoopCount: uint32(s.Registry.LoopCount)}, make([]*changelog.Read, len(request.Queries))
+	intentsByIndex := s.listCommittedIntents(request)
 	for index, query := range request.Queries {
 		if queried := s.Registry.findServing(query.PartitionId); queried == s || queried != nil && queried.leader.Partition.Changes.HasFeed(request.FeedId) {
 			partition := queried.leader.Partition
-			reads[index] = partition.Changes.OpenRead(request.FeedId, query, queried.leader.LimitToCopiedEntries(partition.GetResolvedTimestamp()))
+			timestamp := queried.leader.LimitToCopiedEntries(partition.GetCommittedTimestamp())
+			if intentsByIndex[index] == nil {
+				timestamp = min(timestamp, partition.GetResolvedTimestamp())
+			}
+			reads[index] = partition.Changes.OpenRead(request.FeedId, query, timestamp, intentsByIndex[index])
 			result.MaxClock = max(result.MaxClock, partition.State.Clock)
 		}
 	}
