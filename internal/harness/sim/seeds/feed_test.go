@@ -30,7 +30,9 @@ var plantedFeedBugs = []plantedBug{
 	{"overlapping blocks of changes", "storage/changelog/log.go", []replacement{{" && l.unsaved[index+1].Timestamp <= resolvedTimestamp", ""}}},
 	{"a child that hides its parent's changes", "storage/changelog/read.go", []replacement{{"timestamp <= state.ParentTimestamp", "false"}}},
 	{"a parent that resolves its child's keys", "storage/changelog/read.go", []replacement{{"timestamp = split.Timestamp", "timestamp = endPosition.Timestamp"}}},
-	{"a page that repeats changes", "storage/changelog/read.go", []replacement{{"position.Compare(r.start) < 0", "position.Timestamp < r.start.Timestamp-1"}}},
+	{"a page that repeats changes", "storage/changelog/read.go", []replacement{{"position.Compare(w.start) < 0", "position.Timestamp < w.start.Timestamp-1"}}},
+	{"a page that omits committed intents", "storage/changelog/read.go", []replacement{{"w.addIntents(source)", ""}}},
+	{"a page that repeats delivered intents", "storage/changelog/read.go", []replacement{{"bytes.Compare(change.Key, resumeKey) < 0", "bytes.Compare(change.Key, nil) < 0"}}},
 }
 
 var writtenAccounts = [][]byte{[]byte("a/written"), []byte("z/written")}
@@ -171,6 +173,7 @@ func (r *feedRun) readFeed(h *sim.Host, store *client.Client, consumer *feedCons
 	consumer.DiscardPending()
 	options := consumer.options
 	options.Cursor, options.Until = consumer.Cursor, until
+	changedKeys := map[string]bool{}
 	for event, err := range store.ReadFeed(h.Ctx, consumer.name, options) {
 		if err != nil {
 			return err
@@ -180,9 +183,17 @@ func (r *feedRun) readFeed(h *sim.Host, store *client.Client, consumer *feedCons
 		}
 		if event.Kind == client.FeedTransaction {
 			r.deliveredTimestamps[event.TransactionID] = event.Timestamp
+			for _, change := range event.Changes {
+				if changedKeys[string(change.Key)] {
+					return fmt.Errorf("transaction %s changes key %q twice", event.TransactionID, change.Key)
+				}
+				changedKeys[string(change.Key)] = true
+			}
 		}
 		if event.IsPartial {
 			r.Counters["feed_partial_events"]++
+		} else {
+			clear(changedKeys)
 		}
 		var sum int64
 		for _, account := range slices.Concat(r.accounts, writtenAccounts) {
