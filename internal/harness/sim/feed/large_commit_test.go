@@ -9,15 +9,15 @@ import (
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
-// Expected to fail: a large commit must not hold back a feed of other keys, and so the archive, for over 10 s.
-func TestKnownIssueLargeCommitHoldsBackFeed(t *testing.T) {
+// A large commit must not hold back a feed of other keys, and so the archive, for over 10 s.
+func TestLargeCommitDoesNotHoldBackFeed(t *testing.T) {
 	t.Parallel()
 	// The commit stands for one of 500 MB.
 	const scale, valueBytes = 50, 1000
 	config := sim.NewScriptConfig()
 	config.Settings.BulkBytes /= scale
 	config.Settings.StepBytes /= scale
-	sim.SearchKnownIssue(t, 1, config, func(s *sim.Script) (isShown bool, actual any) {
+	sim.RunScript(t, config, func(s *sim.Script) {
 		createFeed(s, client.FeedConfig{End: []byte("b")})
 		txn := s.Store.Begin(client.WithTimeout(10 * time.Minute))
 		for index := range 500_000_000 / scale / valueBytes {
@@ -35,6 +35,6 @@ func TestKnownIssueLargeCommitHoldsBackFeed(t *testing.T) {
 		for _, err := range s.Store.ReadFeed(s.NewContext(), "all", client.FeedOptions{Until: s.Control.GetWallTime()}) {
 			s.RequireSuccess("read the feed", err)
 		}
-		return s.Now-startTime > 10*time.Second, s.Now - startTime
+		s.Require(s.Now-startTime <= 10*time.Second, "the feed took %v, expected at most 10s", s.Now-startTime)
 	})
 }
