@@ -30,4 +30,5 @@ backlog again, which was 12% of the follower's time. And the steps took the loop
 **The winner of a failover hands off by itself** (`partition/leader_relief.go`), if calls wait for its loop and a current voter
 leads fewer of the partitions that the two share. Only a term that began with a failover moves, so it cannot oscillate or undo
 an operator's transfer. The first version moved each leader as soon as its own partition had caught up. The
-new leaders then slowed the other catch-ups, and the stall grew to 3 s.
+new leaders then slowed the other catch-ups, and the stall grew to 3 s. It also took a partition's first election for a failover, and so
+moved the leaders that `bench storm` had just placed.

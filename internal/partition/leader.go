@@ -46,6 +46,8 @@ type leader struct {
 	announcesCommit bool
 
 	switcher handoff.Switcher
+	// isAccidental is set if the term has begun with a failover, until a TransferLeader confirms its leader.
+	isAccidental bool
 	// catchUpTime is when relieveLoop last saw a follower catch up.
 	catchUpTime time.Duration
 	// split is the split in progress, or nil.

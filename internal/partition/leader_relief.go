@@ -38,7 +38,7 @@ type leaderShares struct {
 // relieveLoop runs once per tick.
 func (l *leader) relieveLoop() {
 	w, now := l.worker, l.worker.loop.Now()
-	if !l.isFailover || w.replicaStore.Settings.DisableRelief || l.replica.id == api.MetadataPartitionID {
+	if !l.isAccidental || w.replicaStore.Settings.DisableRelief || l.replica.id == api.MetadataPartitionID {
 		return
 	}
 	l.visitFollowers(func(f *replication.Follower) {

@@ -55,6 +55,7 @@ func (l *leader) SetCommitAnnouncements(isEnabled bool) {
 
 func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 	if targetID == l.worker.nodeID {
+		l.isAccidental = false
 		l.respondWithRoute(c)
 	} else {
 		l.switcher.RequestSwitch(c, targetID)

@@ -84,7 +84,7 @@ func (l *leader) takeOver() {
 		r.closeStandby()
 	}
 	isUnplanned := l.takeoverKind == api.TakeoverKind_TAKEOVER_KIND_UNPLANNED
-	if isUnplanned && l.isFailover {
+	if l.isAccidental = isUnplanned && l.isFailover; l.isAccidental {
 		r.election.RecordFailover()
 	}
 	l.worker.permits.RecordTakeover(isUnplanned)

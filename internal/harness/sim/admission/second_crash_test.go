@@ -90,3 +90,24 @@ func TestSaturatedWinnerOfFailoverHandsOffToReturnedVoter(t *testing.T) {
 		})
 	}
 }
+
+// A node is saturated soon after it has won an election, which was the first one, or which the operator has confirmed.
+func TestChosenLeadersStayOnSaturatedNode(t *testing.T) {
+	t.Parallel()
+	for _, hasFailover := range []bool{false, true} {
+		runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
+			if hasFailover {
+				s.GetMachine(2).CrashProcess(sim.CrashKill)
+				s.PutValue(sim.SecondKey, "after the failover")
+			}
+			nodeID := s.LocatePartition(2).LeaderId
+			s.TransferLeader(2, nodeID)
+			s.TransferLeader(1, nodeID)
+			s.offerLoad(1000, 2*time.Second, paymentTimeout)
+			s.waitForPayments()
+			for id := uint64(1); id <= 2; id++ {
+				s.Require(s.LocatePartition(id).LeaderId == nodeID, "partition %d has left node %d, with hasFailover %t", id, nodeID, hasFailover)
+			}
+		})
+	}
+}
