@@ -39,7 +39,7 @@ The rehearsal failed no payment, and showed that four nodes fit on a machine. It
 | 500 MB across three switches: write; pause | 27 s; 47 ms | | Committed. The same |
 | Lag of the feed: median; beside that commit | 0.5 s; **43 s** | | Two readers also lagged by 26 and 32 s when their initial scans ended |
 
-The drivers' 1,136 switches paused for 19 ms at the median and 87 ms at p99. The nodes counted 69,000 planned switches in all, and none of the 13,477 takeovers without a handoff in their logs gave another reason than a lost leader. 1,153 attempts lost their context, and were rerun. The benchmark attributes 1,138 to a failover, and **counts 15 as switch aborts** because it could not date the term of their second partition. Each of the 15 had a failover on its first, within a second of the crash or the cut.
+The drivers' 1,136 switches paused for 19 ms at the median and 87 ms at p99. The nodes counted 69,000 planned switches in all, and none of the 13,477 takeovers without a handoff in their logs gave another reason than a lost leader. 1,153 attempts lost their context, and were rerun. The benchmark attributes 1,138 to a failover, and **counts 15 as switch aborts** because it could not date the term of their second partition. Each of the 15 had a failover on its first, within two seconds of the crash or the cut.
 
 ### Payments, ms
 
