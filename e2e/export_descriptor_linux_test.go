@@ -80,3 +80,22 @@ func TestExportToLinkToDescriptorKeepsEarlierContent(t *testing.T) {
 	c.requireSuccess(err)
 	require.Equal(t, "earlier\n"+`{"key":"alice","value":"1"}`+"\n", string(content))
 }
+
+func TestExportToDescriptorInLinkedDirectoryKeepsEarlierContent(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1"})
+	link := filepath.Join(t.TempDir(), "descriptors")
+	c.requireSuccess(os.Symlink("/dev/fd", link))
+	for _, name := range []string{link + "/3", "/dev/fd//3", "/proc/thread-self/fd/3"} {
+		path := c.writeInputFile("all.jsonl", "earlier\n")
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		c.requireSuccess(err)
+		defer file.Close()
+		command := exec.CommandContext(c.ctx, testbinary.GetPath(t), "export", name, "--cluster", c.Directory)
+		command.ExtraFiles = []*os.File{file}
+		c.requireSuccess(command.Run())
+		content, err := os.ReadFile(path)
+		c.requireSuccess(err)
+		require.Equal(t, "earlier\n"+`{"key":"alice","value":"1"}`+"\n", string(content), name)
+	}
+}

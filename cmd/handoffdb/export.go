@@ -99,13 +99,18 @@ func isStandardOutput(path string) bool {
 }
 
 // descriptorPathPattern matches the links to a file that the shell has opened, perhaps for appending.
-var descriptorPathPattern = regexp.MustCompile(`^/(dev/stderr|dev/fd/\d+|proc/self/fd/\d+)$`)
+var descriptorPathPattern = regexp.MustCompile(`^/(dev|proc/\d+(/task/\d+)?)/fd/\d+$`)
 
 // namesDescriptor reports whether path is, or links to, one of descriptorPathPattern.
 func namesDescriptor(path string) bool {
 	const maxLinkCount = 40
 	for range maxLinkCount {
-		if descriptorPathPattern.MatchString(path) {
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
+		if err != nil {
+			break
+		}
+		if path, err = filepath.Abs(filepath.Join(directory, name)); err == nil && descriptorPathPattern.MatchString(path) {
 			return true
 		}
 		target, err := os.Readlink(path)

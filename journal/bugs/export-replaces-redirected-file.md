@@ -9,3 +9,5 @@ Found by a model tester by reading, and confirmed on real processes.
 **Fix.** Any name of the standard output's file is written as for `-`, and another descriptor is appended to.
 
 **Test.** `TestExportToDescriptorKeepsEarlierContentOfItsFile` in `e2e`. The first fix knew two names of the standard output; a model tester found two more, which `TestExportToAnyNameOfStandardOutputWritesOnlyRows` has. Another found a link to a descriptor, and a name whose format was lost; see `TestExportToLinkToDescriptorKeepsEarlierContent` and `TestExportToRedirectedFileKeepsFormatOfItsName`.
+
+Another model tester reached a descriptor through a linked directory, a doubled slash and `/proc/thread-self`, and the file was replaced. The directory is now resolved first. `TestExportToDescriptorInLinkedDirectoryKeepsEarlierContent` fails without that.
