@@ -294,7 +294,8 @@ func (n *Node) logViewChange(view liveness.View) {
 
 // updateMonitoredPeers monitors the nodes that share a partition with this one,
 // and the gossip neighbours. A removed node that a descriptor still lists is
-// monitored too, so that it is found dead and demoted.
+// monitored too, so that it is found dead and demoted. A member stays monitored while it is
+// unreachable, so that the controller knows of a cut link after the last shared replica has left.
 func (n *Node) updateMonitoredPeers() {
 	directoryVersion, _ := n.directory.GetVersion()
 	if n.monitoredVersions == [2]uint64{n.replicas.GetDescriptorVersion(), directoryVersion} {
@@ -305,6 +306,7 @@ func (n *Node) updateMonitoredPeers() {
 	nodes := n.directory.ListNodes()
 	n.wallClock.SetNodeCount(len(nodes))
 	peerIDs = append(peerIDs, listGossipNeighbours(n.id, nodes, n.view)...)
+	peerIDs = append(peerIDs, slices.DeleteFunc(n.listUnreachablePeers(), func(id uint64) bool { return n.directory.GetNode(id) == nil })...)
 	slices.Sort(peerIDs)
 	n.detector.SetMonitored(slices.Compact(peerIDs), n.loop.Now())
 }

@@ -48,10 +48,20 @@ func countNewPeers(n *node, others []*node) (count int) {
 	return count
 }
 
-// selectDestination returns the best of nodes to join others, or nil. It prefers
-// the lowest getCost, then a node that is not much fuller than the emptiest one, then one
-// that is already their peer. It ignores how busy a node is: waiting for the best
-// one keeps a copyset together.
+// countCutLinks returns how many of others answer the controller, as n does, but do not reach n or are not reached by it.
+func countCutLinks(n *node, others []*node) (count int) {
+	for _, other := range others {
+		if other.IsLive && (slices.Contains(n.UnreachableIDs, other.ID) || slices.Contains(other.UnreachableIDs, n.ID)) {
+			count++
+		}
+	}
+	return count
+}
+
+// selectDestination returns the best of nodes to join others, or nil. It prefers the lowest
+// getCost, then a node without cut links to them, then one that is not much fuller than the
+// emptiest one, then one that is already their peer. It ignores how busy a node is: waiting
+// for the best one keeps a copyset together.
 func (p *planner) selectDestination(nodes []*node, part *partition, others []*node) (selected *node) {
 	var candidates []*node
 	minPolicyCost, minFill, weight := math.MaxInt, math.Inf(1), part.getWeight()
@@ -68,10 +78,10 @@ func (p *planner) selectDestination(nodes []*node, part *partition, others []*no
 	// The allowance exceeds the fifth that a founding node gains with a whole copyset.
 	const marginCount = 3
 	maxFill := minFill + marginCount*p.margins.typical
-	lowestCost := [4]float64{math.Inf(1)}
+	lowestCost := [5]float64{math.Inf(1)}
 	for _, n := range candidates {
 		fill := n.getFill(weight)
-		cost := [4]float64{max(fill-maxFill, 0), float64(countNewPeers(n, others)), float64(len(n.peers)), fill}
+		cost := [5]float64{float64(countCutLinks(n, others)), max(fill-maxFill, 0), float64(countNewPeers(n, others)), float64(len(n.peers)), fill}
 		if slices.Compare(cost[:], lowestCost[:]) < 0 {
 			selected, lowestCost = n, cost
 		}
@@ -84,7 +94,7 @@ func (p *planner) selectDestination(nodes []*node, part *partition, others []*no
 func (p *planner) selectIdleDestination(best *node, part *partition, others []*node) *node {
 	maxCost := p.getCost(part, best, others)
 	return p.selectDestination(slices.DeleteFunc(slices.Clone(p.eligible), func(n *node) bool {
-		return p.isBusy(n) || p.getCost(part, n, others) > maxCost || getPeerExcess(n, others) > 0
+		return p.isBusy(n) || p.getCost(part, n, others) > maxCost || getPeerExcess(n, others) > 0 || countCutLinks(n, others) > 0
 	}), part, others)
 }
 
@@ -266,7 +276,7 @@ func (p *planner) selectSource(copysets []*copyset, to *node) (selected *partiti
 			}
 			var storage [api.MaxVoterCount]*node
 			others := slices.DeleteFunc(append(storage[:0], set.members...), func(n *node) bool { return n == from })
-			if part := set.partitions[0]; p.getCost(part, to, others) > p.getCost(part, from, others) {
+			if part := set.partitions[0]; p.getCost(part, to, others) > p.getCost(part, from, others) || countCutLinks(to, others) > 0 {
 				continue
 			}
 			// A node that would otherwise stay half empty may exceed the limit.
