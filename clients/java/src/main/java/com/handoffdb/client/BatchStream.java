@@ -25,7 +25,6 @@ final class BatchStream implements StreamObserver<BatchResponse> {
   private static final int MAX_CALLS_PER_MESSAGE = 1024;
 
   private final Executor sender;
-  private final Runnable onMessage;
   /** Each element has one call or one cancellation. */
   private final Queue<BatchRequest> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
@@ -37,14 +36,13 @@ final class BatchStream implements StreamObserver<BatchResponse> {
   /** Why the stream has ended, or null. */
   private volatile String endReason;
 
-  private BatchStream(Executor sender, Runnable onMessage) {
+  private BatchStream(Executor sender) {
     this.sender = sender;
-    this.onMessage = onMessage;
   }
 
   /** Starts a stream. {@code sender} must have a single thread. */
-  static BatchStream open(Channel channel, Executor sender, Runnable onMessage) {
-    BatchStream stream = new BatchStream(sender, onMessage);
+  static BatchStream open(Channel channel, Executor sender) {
+    BatchStream stream = new BatchStream(sender);
     // The stream must outlive the gRPC context of the application's thread.
     Context.ROOT.run(() -> stream.requests = GatewayGrpc.newStub(channel).batch(stream));
     return stream;
@@ -113,7 +111,6 @@ final class BatchStream implements StreamObserver<BatchResponse> {
 
   @Override
   public void onNext(BatchResponse message) {
-    onMessage.run();
     if (!opening.isDone()) {
       nodeId = message.getNodeId();
       opening.complete(null);

@@ -72,7 +72,6 @@ final class FeedReader {
     call.start(new ClientCall.Listener<>() {
       @Override
       public void onMessage(ReadFeedResponse response) {
-        gateway.probe.recordMessage();
         received.add(response);
       }
 

@@ -1,5 +1,7 @@
 package com.handoffdb.client;
 
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +26,9 @@ final class Gateway {
   private static final long DEGRADATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final String address;
-  final ManagedChannel channel;
+  final ManagedChannel connection;
+  /** The connection, with the answers reported to the probe. */
+  final Channel channel;
   final HealthProbe probe;
   private final Executor sender;
   private volatile BatchStream stream;
@@ -32,12 +36,13 @@ final class Gateway {
   /** When the first call that has timed out since the last answer was sent, or null. */
   private volatile Long unansweredTime;
 
-  Gateway(String address, ManagedChannel channel, Executor sender) {
+  Gateway(String address, ManagedChannel connection, Executor sender) {
     this.address = address;
-    this.channel = channel;
+    this.connection = connection;
     this.sender = sender;
-    probe = new HealthProbe(channel);
-    stream = BatchStream.open(channel, sender, probe::recordMessage);
+    probe = new HealthProbe(connection);
+    channel = ClientInterceptors.intercept(connection, probe);
+    stream = BatchStream.open(channel, sender);
   }
 
   BatchStream getStream() {
@@ -79,8 +84,8 @@ final class Gateway {
   /** Replaces a stream that has ended, or checks the health. One thread calls it periodically. */
   void maintainConnection() {
     if (stream.getEndReason() != null) {
-      channel.resetConnectBackoff();
-      stream = BatchStream.open(channel, sender, probe::recordMessage);
+      connection.resetConnectBackoff();
+      stream = BatchStream.open(channel, sender);
     } else if (stream.isOpen()) {
       probe.checkIfDue();
     }

@@ -126,6 +126,6 @@ final class GatewayPool implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
-    gateways.forEach(gateway -> gateway.channel.shutdownNow());
+    gateways.forEach(gateway -> gateway.connection.shutdownNow());
   }
 }

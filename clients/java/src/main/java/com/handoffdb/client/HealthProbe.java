@@ -2,14 +2,19 @@ package com.handoffdb.client;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientStreamTracer;
 import io.grpc.Deadline;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoUtils;
 import java.util.concurrent.TimeUnit;
 
 /** Tells a silent gateway from one whose calls only wait, by health checks. It is thread-safe. */
-final class HealthProbe {
+final class HealthProbe implements ClientInterceptor {
   /** The two well-known types have the encoding of grpc.health.v1, which spares a dependency. */
   private static final MethodDescriptor<Empty, Int32Value> CHECK_METHOD =
       MethodDescriptor.newBuilder(
@@ -37,8 +42,22 @@ final class HealthProbe {
     this.channel = channel;
   }
 
-  void recordMessage() {
-    messageTime = System.nanoTime();
+  /** Counts every byte of any call's answer as a sign of life, since checks queue behind them. */
+  @Override
+  public <Q, R> ClientCall<Q, R> interceptCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+    return next.newCall(method, options.withStreamTracerFactory(new ClientStreamTracer.Factory() {
+      @Override
+      public ClientStreamTracer newClientStreamTracer(
+          ClientStreamTracer.StreamInfo info, Metadata headers) {
+        return new ClientStreamTracer() {
+          @Override
+          public void inboundWireSize(long byteCount) {
+            messageTime = System.nanoTime();
+          }
+        };
+      }
+    }));
   }
 
   boolean isServing() {

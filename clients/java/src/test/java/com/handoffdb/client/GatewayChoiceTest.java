@@ -1,16 +1,20 @@
 package com.handoffdb.client;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
 import handoffdb.gateway.v1.GatewayGrpc;
+import handoffdb.gateway.v1.GatewayOuterClass;
 import handoffdb.gateway.v1.GatewayOuterClass.BatchRequest;
 import handoffdb.gateway.v1.GatewayOuterClass.BatchResponse;
 import handoffdb.gateway.v1.GatewayOuterClass.ReadFeedRequest;
 import handoffdb.gateway.v1.GatewayOuterClass.ReadFeedResponse;
 import handoffdb.gateway.v1.GatewayOuterClass.Result;
+import handoffdb.gateway.v1.GatewayOuterClass.ScanRequest;
+import handoffdb.gateway.v1.GatewayOuterClass.ScanResponse;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
@@ -47,6 +51,7 @@ class GatewayChoiceTest {
 
   private final List<Server> servers = new ArrayList<>();
   private final AtomicInteger feedCount = new AtomicInteger();
+  private final AtomicInteger scanCount = new AtomicInteger();
   private volatile boolean feedsSendPages;
   private HandoffClient client;
 
@@ -86,6 +91,19 @@ class GatewayChoiceTest {
         @Override
         public void onCompleted() {}
       };
+    }
+
+    @Override
+    public void scan(ScanRequest request, StreamObserver<ScanResponse> responses) {
+      scanCount.incrementAndGet();
+      isSendingPages = true;
+      var row = GatewayOuterClass.Row.newBuilder().setKey(copyFromUtf8("key"));
+      for (int index = 0; index < PAGE_COUNT * PAGE_COUNT; index++) {
+        responses.onNext(ScanResponse.newBuilder().addRows(row).build());
+        LockSupport.parkNanos(PAGE_INTERVAL_NANOS / PAGE_COUNT);
+      }
+      isSendingPages = false;
+      responses.onCompleted();
     }
 
     @Override
@@ -146,6 +164,12 @@ class GatewayChoiceTest {
     feedsSendPages = true;
     client.readFeed(FeedOptions.of("all"), new CursorConsumer());
     assertTrue(feedCount.get() < MAX_SCAN_COUNT, "the scan started " + feedCount + " times");
+  }
+
+  @Test
+  void scanStaysOnGatewayWhileItsPagesDelayHealthChecks() {
+    client.scan(KeyRange.ofPrefix(copyFromUtf8("key")), PAGE_COUNT * PAGE_COUNT + 1);
+    assertEquals(1, scanCount.get());
   }
 
   @Test
