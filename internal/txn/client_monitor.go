@@ -9,6 +9,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
+// maxRenewedSweepDelay bounds how late a sweep finds an idle transaction that the renewals of its session have
+// stopped naming. A request that waits for its locks does not depend on that.
+const maxRenewedSweepDelay = 2 * time.Second
+
 // clientMonitor decides whether the client of a transaction is silent, or only slow. See package lease.
 type clientMonitor struct {
 	leader *service.Leadership
@@ -56,6 +60,20 @@ func (m *clientMonitor) isIdle(c *transaction) bool {
 
 func (m *clientMonitor) isExpired(c *transaction) bool {
 	return m.leader.Loop.Now() >= c.deadline || c.expiresWhenIdle && m.isIdle(c)
+}
+
+// getSweepTime returns when open transaction c can first expire, or give recordPendingDelay a sample.
+// The clock of the leases is never faster than the loop's.
+func (m *clientMonitor) getSweepTime(c *transaction) time.Duration {
+	now := m.leader.Loop.Now()
+	switch {
+	case now-c.creationTime <= api.IdleTimeout && m.getTransitTime(c) >= lease.MinRoundTrip:
+		return now
+	case !c.expiresWhenIdle:
+		return c.deadline
+	}
+	idleDelay, silenceDelay := api.IdleTimeout-(m.getTime()-c.activityTime), api.IdleTimeout-m.getSilence(c)
+	return min(c.deadline, now+max(idleDelay, min(silenceDelay, maxRenewedSweepDelay)))
 }
 
 // mayAbortForWaiter reports whether holder c ends because a request waits for its locks.

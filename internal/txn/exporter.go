@@ -5,7 +5,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
-	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
 
 // copyState relates a context to the handoff chunks exported so far.
@@ -25,7 +24,7 @@ const timerBytes = 40
 // exporter writes the open transactions of the old leader into the chunks of a handoff.
 type exporter struct {
 	leader           *service.Leadership
-	transactions     *indexset.Set[*transaction]
+	transactions     *transactionSet
 	transactionsByID map[api.TransactionID]*transaction
 	clients          *clientMonitor
 

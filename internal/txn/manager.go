@@ -60,7 +60,7 @@ type Manager struct {
 	locks     *lock.Table[*transaction]
 
 	transactionsByID map[api.TransactionID]*transaction
-	transactions     indexset.Set[*transaction]
+	transactions     transactionSet
 	// This Manager's share of the loop's memory is ownBytes for its transactions, and retainedBytes for their addedRows.
 	ownBytes, retainedBytes int
 	// lastEpoch starts at a random number, so no two contexts of a transaction
@@ -212,11 +212,4 @@ func (m *Manager) Tick() (isBusy bool) {
 }
 
 // GetOpenCount returns the number of transactions with a context that is not aborted.
-func (m *Manager) GetOpenCount() (openCount int) {
-	for _, c := range m.transactions.Members() {
-		if c.state != stateAborted {
-			openCount++
-		}
-	}
-	return openCount
-}
+func (m *Manager) GetOpenCount() int { return m.transactions.Len() - m.transactions.abortedCount }

@@ -28,7 +28,7 @@ func (m *Manager) addTransaction(id api.TransactionID, priority int64) *transact
 func (m *Manager) registerTransaction(c *transaction) {
 	c.timeline.phaseStartTime = m.Loop.Now()
 	m.transactionsByID[c.ID] = c
-	m.transactions.Add(c)
+	m.transactions.addTransaction(c)
 	m.busyManagers.Add(m)
 	m.recordChange(c)
 }
@@ -44,8 +44,9 @@ func (m *Manager) openTransaction(header *api.TransactionHeader, epoch uint64) *
 }
 
 // recordChange must follow every change to what a handoff would hold for c. It
-// also updates the memory accounting.
+// also updates the memory accounting, and the summary of c.
 func (m *Manager) recordChange(c *transaction) {
+	m.transactions.recordState(c)
 	if c.export.copyState != copyAbsent {
 		c.export.copyState = copyStale
 	}
@@ -71,7 +72,7 @@ func (m *Manager) addOwnBytes(delta int) {
 func (m *Manager) removeTransaction(c *transaction) {
 	m.releaseLocks(c)
 	delete(m.transactionsByID, c.ID)
-	if m.transactions.Remove(c); m.transactions.Len() == 0 {
+	if m.transactions.removeTransaction(c); m.transactions.Len() == 0 {
 		m.busyManagers.Remove(m)
 	}
 	m.revokeCopy(c)
@@ -90,18 +91,23 @@ func (m *Manager) sweepTransactions() {
 	m.ended.rotateIfDue(m.Loop)
 	var expired, abandoned, unlogged []*transaction
 	var unresolved []*resolver.Record
-	for _, c := range m.transactions.Members() {
+	for c := range m.transactions.listDue(m.Loop.Now()) {
 		switch c.state {
-		case stateOpen, stateAborted:
-			m.clients.recordPendingDelay(c)
-			if c.state == stateAborted && m.clients.isRenewed(c.leaseKey) {
+		case stateOpen:
+			if m.clients.recordPendingDelay(c); m.clients.isExpired(c) {
+				expired = append(expired, c)
+			} else {
+				m.transactions.deferSweep(c, m.clients.getSweepTime(c))
+			}
+		case stateAborted:
+			if m.clients.isRenewed(c.leaseKey) {
 				m.retainAbortCause(c)
 			}
 			if m.clients.isExpired(c) {
 				expired = append(expired, c)
-			} else if c.state == stateAborted && m.clients.isIdle(c) {
+			} else if m.clients.isIdle(c) {
 				abandoned, unlogged = append(abandoned, c), append(unlogged, c)
-			} else if c.state == stateAborted && c.abortCause == api.AbortCause_ABORT_CAUSE_TIMEOUT {
+			} else if c.abortCause == api.AbortCause_ABORT_CAUSE_TIMEOUT {
 				unlogged = append(unlogged, c)
 			}
 		case statePrepared:

@@ -148,6 +148,7 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *tr
 	} else if m.ended.hasID(c.ID) {
 		c.setState(stateAborted)
 		c.abortCause, c.deadline = api.AbortCause_ABORT_CAUSE_ROLLBACK, m.Loop.Now()
+		m.recordChange(c)
 	} else if m.hasStatementMarker(c.ID) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_CONTEXT_LOST)
 	}

@@ -13,6 +13,9 @@ func (l *Link) getLink() *Link { return l }
 // IsLinked reports whether the member is in a set.
 func (l *Link) IsLinked() bool { return l.position != 0 }
 
+// GetIndex returns the index in Set.Members of a member that is in a set.
+func (l *Link) GetIndex() int { return l.position - 1 }
+
 // Set holds pointers to structs that embed Link. The zero value is empty.
 type Set[T interface{ getLink() *Link }] struct {
 	members []T
@@ -26,7 +29,7 @@ func (s *Set[T]) Add(member T) {
 	}
 }
 
-// Remove deletes member if it is present.
+// Remove deletes member if it is present, and moves the last member to its index.
 func (s *Set[T]) Remove(member T) {
 	position := member.getLink().position
 	if position == 0 {

@@ -1,0 +1,59 @@
+package txn
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
+)
+
+// countSweepVisits renews the transactions with the numbers from 1 to maxNumber for duration, and
+// returns how many transactions the sweeps visit meanwhile.
+func (f *fixture) countSweepVisits(duration time.Duration, maxNumber uint64) (visitCount int) {
+	for range duration / service.SweepInterval {
+		f.resources.Leases.RenewLease(&api.RenewLease{SessionId: testSessionID, Sequence: uint64(f.Now + 1), RangeBounds: []uint64{1, maxNumber}}, "", f.Now)
+		visitCount += len(slices.Collect(f.manager.transactions.listDue(f.Now + service.SweepInterval)))
+		f.advanceTime(service.SweepInterval)
+	}
+	return visitCount
+}
+
+func TestSweepsSkipTransactionsThatCannotExpire(t *testing.T) {
+	const transactionCount = 100
+	f := newFixture(t)
+	for number := range uint64(transactionCount) {
+		f.beginInSession(number+1).putRow(fmt.Sprint(number), "1")
+	}
+	require.Equal(t, transactionCount, f.countSweepVisits(api.IdleTimeout-time.Second, transactionCount))
+	f.countSweepVisits(api.IdleTimeout, transactionCount)
+	require.Equal(t, transactionCount, f.countSweepVisits(maxRenewedSweepDelay, transactionCount))
+	require.Equal(t, transactionCount, f.manager.GetOpenCount())
+
+	f.countSweepVisits(maxRenewedSweepDelay+service.SweepInterval, 1)
+	require.Equal(t, 1, f.manager.GetOpenCount(), "the renewals name one transaction")
+}
+
+func TestOpenCountFollowsAbortsAndRemovals(t *testing.T) {
+	f := newFixture(t)
+	first, second, third := f.begin(), f.begin(), f.begin()
+	for index, txn := range []*testTransaction{first, second, third} {
+		txn.header.TimeoutMs = api.ConvertToMilliseconds(time.Minute)
+		txn.putRow(fmt.Sprint(index), "1")
+	}
+	f.advanceTime(time.Second)
+	f.manager.abort(third.getTransaction(), api.AbortCause_ABORT_CAUSE_CONFLICT)
+	require.Equal(t, 2, f.manager.GetOpenCount())
+	require.Equal(t, []*transaction{third.getTransaction()}, slices.Collect(f.manager.transactions.listDue(f.Now)))
+
+	f.requireState(first.commit(), committed)
+	require.Equal(t, 1, f.manager.GetOpenCount())
+	f.switchLeader()
+	require.Equal(t, 1, f.manager.GetOpenCount())
+	f.requireAbort(third.commit(), api.AbortCause_ABORT_CAUSE_CONFLICT)
+	require.Equal(t, 1, f.manager.GetOpenCount())
+}
