@@ -8,10 +8,14 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/txn/writeset"
+	"github.com/handoffdb/handoffdb/internal/util/hardware"
 )
 
 // contextsField is the number of logpb.TransactionContexts.Contexts.
 const contextsField = 1
+
+// prefetchCount contexts of a payment fit in the first level of the CPU's cache.
+const prefetchCount = 12
 
 // chunkWriter encodes the contexts of one handoff chunk. Concatenated encodings decode as one
 // message, so it builds one context at a time.
@@ -63,14 +67,28 @@ func (w *chunkWriter) writeTransaction(c *transaction) (isCopied bool) {
 // writeUnchanged continues the pass over the transactions that exportPacing does not hold.
 func (w *chunkWriter) writeUnchanged() (isComplete bool) {
 	export, transactions := w.exporter, w.exporter.transactions.Members()
-	for range transactions {
-		export.nextIndex %= len(transactions)
+	for visitCount := range transactions {
+		if export.nextIndex %= len(transactions); visitCount%prefetchCount == 0 {
+			prefetchUncopied(transactions[export.nextIndex:min(export.nextIndex+prefetchCount, len(transactions))])
+		}
 		if c := transactions[export.nextIndex]; c.export.changedBytes == 0 && !w.writeTransaction(c) {
 			return false
 		}
 		export.nextIndex++
 	}
 	return true
+}
+
+// prefetchUncopied loads the locks and writes of up to prefetchCount transactions. Their export
+// would otherwise wait for one cache miss after another.
+func prefetchUncopied(transactions []*transaction) {
+	buffers := make([][]byte, 0, 2*prefetchCount)
+	for _, c := range transactions {
+		if _, packed := c.writes.Export(); c.export.copyState != copyCurrent {
+			buffers = append(buffers, c.GetThinRecords(), packed)
+		}
+	}
+	hardware.PrefetchAll(buffers)
 }
 
 // writeChanged exports the transactions that exportPacing holds, while the chunk has room.

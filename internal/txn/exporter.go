@@ -5,6 +5,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/internal/txn/writeset"
 )
 
 // copyState relates a context to the handoff chunks exported so far.
@@ -128,8 +129,9 @@ func exportTransaction(c *transaction, timers *logpb.ContextTimers, exported *lo
 
 // exportLocks returns the locks of c that its writes do not imply.
 func exportLocks(c *transaction) (locks []*logpb.Lock) {
+	writes := writeset.Cursor{Set: &c.writes}
 	for held := range c.ListLocks() {
-		if !c.writes.Implies(held) {
+		if !writes.Implies(held) {
 			locks = append(locks, &logpb.Lock{Key: held.Key, End: held.End, IsRange: held.IsRange, Mode: uint32(held.Mode)})
 		}
 	}

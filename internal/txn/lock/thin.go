@@ -54,6 +54,9 @@ func (l *thinLocks) listRecords(startOffset int) iter.Seq2[int, thinRecord] {
 	}
 }
 
+// GetThinRecords returns the memory that ListLocks reads first, for a prefetch.
+func (o *Owner[T]) GetThinRecords() []byte { return o.thin.records }
+
 type thinPosition struct{ slot, offset uint32 }
 
 // thinIndex finds the thin locks of a table.

@@ -115,12 +115,31 @@ func (s *Set) ListRange(start, end []byte) (writes []*api.Mutation) {
 
 // Implies reports whether held follows from a write in the set.
 func (s *Set) Implies(held lock.Lock) bool {
+	cursor := Cursor{Set: s}
+	return cursor.Implies(held)
+}
+
+// Cursor tests a series of locks against an unchanging Set. It takes linear time if they have the
+// order of the writes, as those of most transactions do.
+type Cursor struct {
+	Set *Set
+	// offset follows the packed write that was found last.
+	offset int
+}
+
+// Implies reports whether held follows from a write in the set.
+func (c *Cursor) Implies(held lock.Lock) bool {
 	if held.IsRange {
 		return false
 	}
-	if _, isFound := s.packed.findWrite(held.Key); isFound {
-		return held.Mode == lock.Exclusive
+	packed := c.Set.packed
+	for _, start := range [2]int{c.offset, 0} {
+		if field, isFound := packed[start:].findWrite(held.Key); isFound {
+			c.offset = start + field.End
+			return held.Mode == lock.Exclusive
+		}
+		packed = packed[:start]
 	}
-	write := s.Get(held.Key)
-	return write != nil && GetWriteMode(write) == held.Mode
+	index := c.Set.findIndex(held.Key)
+	return index >= 0 && GetWriteMode(c.Set.writes[index]) == held.Mode
 }
