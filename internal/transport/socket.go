@@ -78,12 +78,17 @@ func (s *socket) Write(data []byte) (int, error) {
 	remainder := data
 	if s.drained == nil && len(data) > 0 {
 		s.prepareForAnswer()
-		byteCount, err := s.writeDirectly(data[:min(len(data), maxInlineBytes)])
-		if err != nil {
-			return 0, err
+		// The backlog would need a copy of the rest, and of all later writes until it is empty.
+		for chunk := range slices.Chunk(data, maxInlineBytes) {
+			byteCount, err := s.writeDirectly(chunk)
+			if err != nil {
+				return 0, err
+			}
+			s.writtenBytes.Add(int64(byteCount))
+			if remainder = remainder[byteCount:]; byteCount < len(chunk) {
+				break
+			}
 		}
-		remainder = data[byteCount:]
-		s.writtenBytes.Add(int64(byteCount))
 	}
 	if len(remainder) > 0 {
 		for chunk := range slices.Chunk(remainder, maxInlineBytes) {

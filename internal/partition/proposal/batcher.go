@@ -8,10 +8,11 @@ import (
 )
 
 // maxSpareBufferCount and maxSpareBufferBytes bound the memory kept for encoding
-// proposals. A buffer holds a handoff chunk, or a busy partition's batch.
+// proposals. A buffer holds a busy partition's batch. maxChunkBufferBytes holds the handoff chunks of a turn.
 const (
 	maxSpareBufferCount = 32
 	maxSpareBufferBytes = 1 << 20
+	maxChunkBufferBytes = 4 << 20
 )
 
 // Batcher is what the queues of one loop share.
@@ -22,11 +23,11 @@ type Batcher struct {
 	group        *BatcherGroup
 	deferral     outcomeDeferral
 	spareBuffers [][]byte
-	// chunkBuffer holds the command of the latest handoff chunk. One of the spare buffers would
-	// have to grow for each chunk, and cost its page faults. chunkQueue needs it until Raft has
-	// copied its proposals.
+	// chunkBuffer holds the commands of the latest handoff chunks. One of the spare buffers would
+	// have to grow for each chunk, and cost its page faults. chunkQueues need it until Raft has
+	// copied their proposals.
 	chunkBuffer []byte
-	chunkQueue  *Queue
+	chunkQueues []*Queue
 }
 
 // BatcherGroup is the batchers of one node, whose batches share the syncs of its log and the packets

@@ -70,12 +70,14 @@ func (q *Queue) AddEntry(entry raftlog.Entry, applied func(storage.Effects)) {
 // AddHandoffChunk proposes chunk, and does not retain it.
 func (q *Queue) AddHandoffChunk(chunk *logpb.HandoffChunk) {
 	b := q.batcher
-	if b.chunkQueue != nil && len(b.chunkQueue.unsubmitted) > 0 {
-		b.chunkBuffer = nil
+	if b.chunkQueues = slices.DeleteFunc(b.chunkQueues, func(other *Queue) bool { return len(other.unsubmitted) == 0 }); len(b.chunkQueues) == 0 {
+		b.chunkBuffer = b.chunkBuffer[:0]
 	}
-	encoded := api.MustAppend(b.chunkBuffer[:0], &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}})
-	if cap(encoded) <= maxSpareBufferBytes {
-		b.chunkBuffer, b.chunkQueue = encoded, q
+	start := len(b.chunkBuffer)
+	b.chunkBuffer = api.MustAppend(b.chunkBuffer, &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}})
+	encoded := slices.Clip(b.chunkBuffer[start:])
+	if b.chunkQueues = append(b.chunkQueues, q); cap(b.chunkBuffer) > maxChunkBufferBytes {
+		b.chunkBuffer, b.chunkQueues = nil, nil
 	}
 	q.AddEntry(raftlog.Entry{Data: encoded}, nil)
 }
