@@ -12,3 +12,7 @@ func (n *Node) CallAfterHandling(partitionID uint64, delay time.Duration, done f
 func (n *Node) FlushWriteBuffers(withHandoffs bool, done func()) {
 	n.replicas.FlushWriteBuffers(withHandoffs, done)
 }
+
+// IsPreempting reports whether the node cannot keep up with its requests, and hands off its leaders
+// first. It is safe for concurrent use.
+func (n *Node) IsPreempting() bool { return n.replicas.IsPreempting() }

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"github.com/handoffdb/handoffdb/internal/partition/handoff"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 )
@@ -12,6 +14,11 @@ func (w *worker) newSwitchScheduler() *handoff.Scheduler {
 		DrainWindow: settings.DrainWindow, DisableHandoff: settings.DisableHandoff,
 		ChunkBytes: settings.BulkBytes, StepBytes: settings.StepBytes, ReplicaLogBytes: settings.ReplicaLogBytes,
 	})
+}
+
+// IsPreempting reports whether the handoffs of any loop preempt its requests. It is safe for concurrent use.
+func (s *ReplicaStore) IsPreempting() bool {
+	return slices.ContainsFunc(s.workers, func(w *worker) bool { return w.switches.IsPreempting() })
 }
 
 // GetLeaderStatus implements handoff.Source.

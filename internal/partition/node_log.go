@@ -54,9 +54,10 @@ func (s *ReplicaStore) checkpointIfDue() {
 	})
 }
 
-// getCheckpointBytes postpones a checkpoint that would log an applyBacklog again, if the disk has space.
+// getCheckpointBytes postpones a checkpoint that would log an applyBacklog again, or store the chunks of
+// preempting handoffs, if the disk has space.
 func (s *ReplicaStore) getCheckpointBytes() uint64 {
-	if s.applyBacklogCount.Load() > 0 && s.Runtime.GetDiskState() == api.DiskState_DISK_STATE_NORMAL {
+	if (s.applyBacklogCount.Load() > 0 || s.IsPreempting()) && s.Runtime.GetDiskState() == api.DiskState_DISK_STATE_NORMAL {
 		return 2 * s.Settings.CheckpointBytes
 	}
 	return s.Settings.CheckpointBytes

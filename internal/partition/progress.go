@@ -113,6 +113,7 @@ func (s *ReplicaStore) SampleProgress() (progress liveness.Progress) {
 	}
 	// The median ignores a few partitions with large commits.
 	progress.CommitDelay, progress.HasLeaders = liveness.GetLowerMedian(commitDelays), s.GetLeaderCount() > 0
+	progress.IsPreempting = s.IsPreempting()
 	progress.ReadStallDuration = time.Duration(s.Engine.SampleReadStall()) * liveness.PingInterval
 	return progress
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -21,6 +22,7 @@ type systemRuntime struct {
 	// control drives the control loop, which a node creates first, and data all other loops.
 	control, data *poller.Poller
 	controlLoop   *eventloop.Loop
+	collector     collectorPacer
 }
 
 func newRuntime(disk *diskMonitor, dataLoopCount int) (*systemRuntime, error) {
@@ -35,7 +37,8 @@ func newRuntime(disk *diskMonitor, dataLoopCount int) (*systemRuntime, error) {
 func countEventQueues(dataLoopCount int) int { return 2 + (dataLoopCount + 2) + 1 }
 
 // start runs the loops, once the node is constructed.
-func (r *systemRuntime) start(log *wal.Log) {
+func (r *systemRuntime) start(log *wal.Log, isPreempting func() bool) {
+	r.collector = collectorPacer{isPreempting: isPreempting, setGCPercent: debug.SetGCPercent}
 	go r.control.Run(context.Background())
 	go r.data.Run(context.Background())
 	log.JoinPoller(r.data)
@@ -73,5 +76,6 @@ func (r *systemRuntime) watchDataLoops(log env.Log, previousPosition uint64) {
 	const minBusyBytes = 10 * 4096
 	delay, position := poller.MonitorInterval-time.Duration(r.GetWallTime())%poller.MonitorInterval, log.GetPosition()
 	r.controlLoop.After(delay, func() { r.watchDataLoops(log, position) })
+	r.collector.updateTarget()
 	r.data.WatchWorkers(position-previousPosition >= minBusyBytes)
 }

@@ -230,7 +230,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 		return err
 	}
 	s.network.Start(peerHandler{s.node, &s.successors})
-	s.runtime.start(s.log)
+	s.runtime.start(s.log, s.node.IsPreempting)
 	s.replicaChecks = &replicacheck.Monitor{NodeID: s.config.Node.Node.Id, Interval: s.config.CheckInterval, GetClientConfig: s.getSelfConfig, Logger: s.logger}
 	s.isReady.Store(true)
 	go disk.reclaimSpace(s.node, store)

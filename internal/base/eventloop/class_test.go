@@ -108,3 +108,25 @@ func TestClassDelayIsAgeOfOldestCallback(t *testing.T) {
 		loop.RunTurn()
 	}
 }
+
+func TestPreemptedClassesKeepPartOfTheirShares(t *testing.T) {
+	loop := newTimedLoop()
+	for class := ClassStarted; class < classCount; class++ {
+		loop.saturateClass(class, 10*time.Microsecond)
+	}
+	var preempt func()
+	preempt = func() {
+		loop.time += time.Millisecond
+		loop.PreemptRequests()
+		loop.Post(preempt)
+	}
+	for loop.Post(preempt); loop.time < 10*time.Second; {
+		loop.RunTurn()
+	}
+	for class := ClassStarted; class < classCount; class++ {
+		actual, expected := loop.usedTimes[class].Seconds()/loop.time.Seconds(), 1/float64(shareDivisors[class]*preemptedShareDivisor)
+		if math.Abs(actual-expected) > expected/4 {
+			t.Errorf("class %d has %.4f of the time, expected %.4f", class, actual, expected)
+		}
+	}
+}

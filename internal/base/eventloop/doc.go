@@ -23,6 +23,8 @@
 // not hold back other output. Applying a bulk entry cannot be postponed, but counts against the
 // share ([Loop.ChargeBulk]).
 //
+// The handoffs of a starved node reduce the three shares to an eighth ([Loop.PreemptRequests]).
+//
 // Callbacks of different classes overtake each other, even if they come from one connection. A
 // leader therefore remembers a rollback for as long as an earlier request is in the loop's
 // queues, and for at least half a second.

@@ -19,6 +19,8 @@ const (
 	maxTurnDuration  = 10 * time.Millisecond
 	// bulkTurnDuration is how long a turn starts bulk callbacks, for which all input waits.
 	bulkTurnDuration = 500 * time.Microsecond
+	// preemptedShareDivisor divides the shares of a turn that calls PreemptRequests.
+	preemptedShareDivisor = 8
 )
 
 // Loop schedules callbacks and timers. Post, Schedule, GetBacklog, GetClassDelay and
@@ -44,6 +46,8 @@ type Loop struct {
 	isOtherWorkNext func() bool
 	// isOutputDeferred is the result of DeferOutput in this turn, and wasOutputDeferred that in the previous one.
 	isOutputDeferred, wasOutputDeferred bool
+	// isPreempted is set from PreemptRequests until the end of the turn.
+	isPreempted bool
 }
 
 // New returns a loop that reads the monotonic time from clock. It calls wake,
@@ -118,6 +122,10 @@ func (l *Loop) ChargeBulk(duration time.Duration) {
 	bulk := &l.queues[ClassBulk]
 	bulk.credit = min(bulk.credit, max(bulk.credit-duration, -maxTurnDuration))
 }
+
+// PreemptRequests leaves the later classes only an eighth of their shares of this turn. It is for a callback
+// of ClassUrgent whose work serves their requests sooner than they would be by running.
+func (l *Loop) PreemptRequests() { l.isPreempted = true }
 
 // Now returns the monotonic time at which the current turn began.
 func (l *Loop) Now() time.Duration { return l.now }
@@ -197,7 +205,9 @@ func (l *Loop) runForeground() {
 	for class := ClassUrgent; class < ClassBulk; class++ {
 		queue := &l.queues[class]
 		count := min(remainingCount, queue.getLength())
-		remainingCount -= count
+		if remainingCount -= count; l.isPreempted {
+			count = 0
+		}
 		// Time that the earlier classes leave counts towards the share, but causes no debt.
 		queue.credit -= min(l.runClass(class, l.now+maxTurnDuration, count), max(queue.credit, 0))
 		queue.credit -= l.runClass(class, l.callbackTime+queue.credit, maxTurnCallbacks)
@@ -221,6 +231,9 @@ func (l *Loop) recordTurn(isBulk bool) (backlog int) {
 	duration := l.clock() - l.now
 	if isBulk {
 		l.queues[ClassBulk].credit -= duration
+	}
+	if l.isPreempted {
+		duration, l.isPreempted = duration/preemptedShareDivisor, false
 	}
 	for class := ClassStarted; class < classCount; class++ {
 		l.queues[class].addCredit(duration / shareDivisors[class])

@@ -45,6 +45,8 @@ type Progress struct {
 	// ReadStallDuration is the age of the oldest unfinished read of the disk.
 	ReadStallDuration time.Duration
 	HasLeaders        bool
+	// IsPreempting is set while the handoffs of an overloaded loop preempt its requests.
+	IsPreempting bool
 }
 
 // latencyWindow holds the latest samples. A node's lowest is compared with its peers'
@@ -122,6 +124,8 @@ type selfMonitor struct {
 	readHold             recurrenceHold
 	degradation          string
 	recoveryTime         time.Duration
+	// isEvacuating is set while the node is drained or degraded, and has leaders.
+	isEvacuating bool
 }
 
 // GetDegradation describes why this node is degraded, or returns "".
@@ -163,7 +167,7 @@ func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 	m.link.addSample(GetLowerMedian(roundTrips), now)
 
 	logBaseline, linkBaseline := m.log.getBaseline(logLatencies), m.link.getBaseline(linkLatencies)
-	stallTimeout := min(max(minStallDuration, slowFactor*logBaseline), maxStallDuration)
+	stallTimeout := min(max(m.cpu.scaleDuration(minStallDuration), slowFactor*logBaseline), maxStallDuration)
 	d.Self.IsStalled = progress.StallDuration >= stallTimeout
 	schedulingDelay, cpuBaseline := m.scheduling.getHighest(), m.cpu.delays.getBaseline(cpuDelays)
 	// The node's own load would slow any other leader too. That of other programs would not.
@@ -196,7 +200,11 @@ func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 		m.degradation, m.recoveryTime = "", 0
 	}
 	d.Self.IsDegraded = m.degradation != ""
-	d.Self.IsCongested = d.Self.IsDegraded && progress.HasLeaders && now < m.commits.congestionEndTime
+	if progress.IsPreempting {
+		m.commits.startCongestion(now)
+	}
+	m.isEvacuating = (d.Self.IsDegraded || d.Self.IsDraining) && progress.HasLeaders
+	d.Self.IsCongested, d.Self.IsStarved = m.isEvacuating && now < m.commits.congestionEndTime, m.isEvacuating && m.cpu.deniedCount > 0
 }
 
 func (m *selfMonitor) recordDegradation(subject string, latency, baseline, recoveryTime time.Duration) {

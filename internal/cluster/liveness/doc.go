@@ -43,6 +43,9 @@
 // it waits a third of the time and its ratio is twice the median, unless half of the nodes would
 // then be degraded. That lasts 5 s longer, and twice as long after each recurrence, up to 10 minutes.
 //
+// A drained node with leaders takes a sample every 100 ms, and one that shows a lack of CPU time lets its handoffs
+// preempt its requests. It then counts as congested too. The time that makes a stall grows with the ratio, up to 3 s.
+//
 // A round trip includes the node's own queues. It counts as slow only while the node has CPU time,
 // and only if it is also four times the queue delay of the node's loops.
 package liveness

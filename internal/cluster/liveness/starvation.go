@@ -34,7 +34,9 @@ type cpuMonitor struct {
 
 // SampleCPU precedes each Tick. It calls getUsage if a sample is due.
 func (d *Detector) SampleCPU(getUsage func() env.CPUUsage, now time.Duration) {
-	if m := &d.monitor.cpu; now-m.sampleTime >= idleSampleInterval || now-m.sampleTime >= cpuSampleInterval && (!m.isIdle || d.hasDelayedPeer()) {
+	// A tick covers one default period of a CPU quota, and a drain cannot wait for more.
+	isUrgent := d.Self.IsDraining && d.monitor.isEvacuating
+	if m := &d.monitor.cpu; isUrgent || now-m.sampleTime >= idleSampleInterval || now-m.sampleTime >= cpuSampleInterval && (!m.isIdle || d.hasDelayedPeer()) {
 		m.addSample(getUsage(), now)
 	}
 }
@@ -63,6 +65,14 @@ func (m *cpuMonitor) addSample(usage env.CPUUsage, now time.Duration) {
 	if m.deniedCount++; minDeniedDivisor*deniedTime < max(elapsedTime, runTime+deniedTime) {
 		m.deniedCount = 0
 	}
+}
+
+// scaleDuration returns how long the node takes for work that needs duration of CPU time.
+func (m *cpuMonitor) scaleDuration(duration time.Duration) time.Duration {
+	if m.deniedCount == 0 {
+		return duration
+	}
+	return duration + time.Duration(duration.Seconds()*float64(m.delays.getHighest()))
 }
 
 // isStarved reports whether the node has lacked CPU time for a whole window, and far more than baseline.

@@ -84,3 +84,38 @@ func TestIdleNodeSamplesItsCPURarely(t *testing.T) {
 	input.cpu.WaitTime = PingInterval / 2
 	require.Equal(t, 20, countSamples(input), "waiting for a CPU")
 }
+
+func TestTurnThatLacksCPUTimeIsNoStall(t *testing.T) {
+	testCases := []struct {
+		runPercent, waitPercent, stallDuration time.Duration
+		isStalled                              bool
+	}{
+		{100, 0, minStallDuration, true},
+		{25, 75, 3 * minStallDuration, false},
+		{25, 75, 4 * minStallDuration, true},
+		{1, 99, maxStallDuration, true},
+	}
+	for _, testCase := range testCases {
+		nodes, input := newTrio(), newCPUInput(testCase.runPercent, testCase.waitPercent, time.Millisecond)
+		nodes.runTicks(starvationTickCount, input)
+		input.progress.StallDuration = testCase.stallDuration
+		nodes.runTicks(1, input)
+		require.Equal(t, testCase.isStalled, nodes.detector.Self.IsStalled, "%+v", testCase)
+	}
+}
+
+func TestDrainedNodeNoticesStarvationWithinTwoTicks(t *testing.T) {
+	nodes, input := newTrio(), newCPUInput(25, 75, time.Millisecond)
+	nodes.detector.Self.IsDraining, input.progress.HasLeaders = true, true
+	nodes.runTicks(2, input)
+	require.True(t, nodes.detector.Self.IsStarved)
+	require.False(t, nodes.detector.Self.IsCongested)
+
+	input.progress.IsPreempting = true
+	nodes.runTicks(1, input)
+	require.True(t, nodes.detector.Self.IsCongested)
+
+	input.progress.HasLeaders = false
+	nodes.runTicks(1, input)
+	require.False(t, nodes.detector.Self.IsStarved || nodes.detector.Self.IsCongested)
+}

@@ -14,10 +14,12 @@ type Peer struct {
 	// IsDegraded is set while the peer reports that its CPU, disk or links are much
 	// slower than those of its own peers.
 	IsDegraded bool
-	// IsCongested is set while a peer whose commits are slow hands off its leaders. Appends to it
-	// would delay the acknowledgements that it waits for.
+	// IsCongested is set while a peer whose commits are slow, or whose handoffs preempt its requests, hands
+	// off its leaders. Appends to it would delay the acknowledgements that it waits for.
 	IsCongested bool
-	IsDraining  bool
+	// IsStarved is set while a drained or degraded node has leaders and lacks CPU time, and only in its own entry.
+	IsStarved  bool
+	IsDraining bool
 	// IsStopping is set once the peer's process has announced its exit.
 	IsStopping bool
 	DiskState  api.DiskState

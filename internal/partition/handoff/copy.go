@@ -26,7 +26,7 @@ type handoffCopy struct {
 	// isTargetOnly withholds the log from the third voter, which then gets the chunks
 	// from the new leader. That halves what a drained node sends.
 	isTargetOnly bool
-	// hasParkedStatement is set if a statement waits for the next chunk.
+	// hasParkedStatement is set if a request waits for the next chunk, or for the end of a preemption.
 	hasParkedStatement bool
 }
 
@@ -41,7 +41,8 @@ func (s *Switcher) startCopy() {
 	s.attempt.copy = handoffCopy{
 		remainingChunks: 3 * (byteCount/config.ChunkBytes + 1),
 		// The third voter must stay within the log that the target keeps in memory.
-		isTargetOnly: s.hasPurpose(purposeTransfer) && byteCount <= config.ReplicaLogBytes/4,
+		isTargetOnly:       s.hasPurpose(purposeTransfer) && byteCount <= config.ReplicaLogBytes/4,
+		hasParkedStatement: s.attempt.copy.hasParkedStatement,
 	}
 	if s.hasPurpose(purposeTransfer) {
 		s.getFollower(s.attempt.targetID).ResetQuietTickCount()
@@ -64,7 +65,8 @@ func (s *Switcher) advanceCopy() {
 	switch {
 	case s.canCopyChunk():
 		s.scheduler.scheduleChunk()
-	case progress.remainingChunks == 0 && appliedIndex >= progress.lastIndex:
+	// A partition whose requests are preempted gains nothing from waiting for its target.
+	case progress.remainingChunks == 0 && (appliedIndex >= progress.lastIndex || s.preemptsRequests()):
 		if attempt.purpose != purposeSplit {
 			s.finishCopy()
 		}
@@ -110,6 +112,9 @@ func (s *Switcher) IsCopyPending() bool {
 // canCopyChunk lets a split, which may wait for seconds, go on copying the contexts that change.
 func (s *Switcher) canCopyChunk() bool {
 	progress := &s.attempt.copy
+	if s.preemptsRequests() {
+		return s.isInPhase(phaseCopying) && progress.remainingChunks > 0 && s.hasPreemptionWindow()
+	}
 	return s.isInPhase(phaseCopying) && len(progress.pendingIndexes) < copyWindowChunks &&
 		(progress.remainingChunks > 0 || s.hasPurpose(purposeSplit) && s.transactions.HasManyChanges())
 }
@@ -162,5 +167,5 @@ func (s *Switcher) IsWithheldFrom(nodeID uint64) bool {
 		return false
 	}
 	partition, self := s.getDescriptor(), s.scheduler.view[s.config.NodeID]
-	return len(partition.Voters) == 3 && partition.HasVoter(nodeID) && !s.source.GetLeaderStatus().IsChangingMembership && self.IsHealthy() && !self.IsDegraded
+	return len(partition.Voters) == 3 && partition.HasVoter(nodeID) && !s.source.GetLeaderStatus().IsChangingMembership && self.IsHealthy() && (!self.IsDegraded || s.preemptsRequests())
 }

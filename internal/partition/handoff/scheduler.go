@@ -3,6 +3,7 @@ package handoff
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/base/env"
@@ -54,6 +55,7 @@ type Scheduler struct {
 	// buffer holds the chunk being exported.
 	buffer           []byte
 	isChunkScheduled bool
+	isPreempting     atomic.Bool
 	// switchCount rotates the targets of a drain.
 	switchCount int
 	// leaderCounts is the result of Config.CountLeaders at leaderCountTime, plus the successors chosen since.
@@ -88,6 +90,10 @@ func (s *Scheduler) scheduleChunk() {
 		return
 	}
 	s.isChunkScheduled = true
+	if s.updatePreemption(); s.IsPreempting() {
+		s.config.Loop.Post(s.copyBeforeRequests)
+		return
+	}
 	if s.isShedding() {
 		s.config.Loop.Post(s.fillCopyWindows)
 		return
@@ -130,6 +136,7 @@ func (s *Scheduler) releaseCopySlot(holder *Switcher) {
 	isHolder := func(other *Switcher) bool { return other == holder }
 	s.queued, s.running = slices.DeleteFunc(s.queued, isHolder), slices.DeleteFunc(s.running, isHolder)
 	s.startQueuedCopies()
+	s.updatePreemption()
 }
 
 // startQueuedCopies prefers a target that receives no copy yet, since targets build
@@ -139,9 +146,13 @@ func (s *Scheduler) startQueuedCopies() {
 		return !slices.ContainsFunc(s.running, func(other *Switcher) bool { return other.IsTarget(waiting.attempt.targetID) })
 	}
 	for len(s.running) < max(1, maxCopyCount/s.config.LoopCount) && len(s.queued) > 0 {
-		index := max(0, slices.IndexFunc(s.queued, hasFreeTarget))
-		next := s.queued[index]
-		s.queued, s.running = slices.Delete(s.queued, index, index+1), append(s.running, next)
-		next.startCopy()
+		s.startQueuedCopy(max(0, slices.IndexFunc(s.queued, hasFreeTarget)))
 	}
+}
+
+func (s *Scheduler) startQueuedCopy(index int) (started *Switcher) {
+	started = s.queued[index]
+	s.queued, s.running = slices.Delete(s.queued, index, index+1), append(s.running, started)
+	started.startCopy()
+	return started
 }

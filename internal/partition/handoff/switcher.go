@@ -151,6 +151,11 @@ func (s *Switcher) AdmitRequest(request *api.Request) bool {
 func (s *Switcher) admitDuringSwitch(request *api.Request) bool {
 	header := cmp.Or(request.GetStatement().GetHeader(), request.GetCommit().GetHeader())
 	isNewTransaction := header != nil && header.Epoch == 0 && !header.Started
+	if s.preemptsRequests() && (isNewTransaction || request.HasPermit()) {
+		// This loop would refuse it, and its client would back off for longer than the switch takes.
+		s.attempt.copy.hasParkedStatement = true
+		return false
+	}
 	return s.admitStatement(request.GetStatement()) && (!isNewTransaction || !s.isInPhase(phaseDraining))
 }
 
@@ -282,6 +287,10 @@ func (s *Switcher) AdvanceSwitch() {
 		}
 	} else if attempt.phase == phaseSealed && s.source.GetLeaderStatus().LastProposedIndex == s.replica.Log.GetLastIndex() {
 		s.advanceSeal()
+	}
+	if s.preemptsRequests() && attempt.phase > phaseCopying {
+		// An acknowledgement may have made room for another copy.
+		s.scheduler.scheduleChunk()
 	}
 }
 

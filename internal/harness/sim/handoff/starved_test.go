@@ -53,6 +53,23 @@ func TestKnownIssueStarvedDrainDelaysCommits(t *testing.T) {
 	})
 }
 
+// A preempting handoff is sealed before its target has acknowledged its chunks.
+func TestStarvedDrainKeepsTransactionsIfTargetIsCutOff(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, newStormConfig(), 1, func(script *sim.Script) {
+		s := startActiveStorm(script)
+		s.GetMachine(1).CompetitorCount = quarterCoreCompetitorCount
+		drain := s.Control.StartTask(func() error { return s.Admin.Drain(s.NewContext(), 1) })
+		for !s.GetMachine(1).Process.Node.IsPreempting() {
+			s.Require(!drain.IsDone, "the drain has ended, expected that node 1 preempts its requests first")
+			s.SleepFor(time.Millisecond)
+		}
+		s.CutLink(1, 2)
+		s.RequireSuccess("drain", s.WaitForTask("the drain", drain))
+		s.commitRemaining()
+	})
+}
+
 // degradeStarvedNode returns an active storm in which node 1 counts as starved.
 func degradeStarvedNode(script *sim.Script) *storm {
 	s := startActiveStorm(script)
