@@ -43,8 +43,7 @@ Each original limit is an expected failure beside the relaxed test. One that onl
 
 | Expected failure | Original limit | Measured |
 |---|---|---|
-| `TestKnownIssueStarvedDrainDelaysCommits` | Commits within 1 s | 2.7 s |
-| `TestKnownIssueStarvedNodeShedsItsLeadersLate` | No leader 2 s after the degradation | 2 of 11 are left |
+| `TestKnownIssueStarvedDrainDelaysCommits` | Commits within 1 s | 1.4 s |
 | `TestKnownIssueManyClientsLoseGoodputInOverload` | 0.9 of the capacity | 0.89 with 100 clients, and 0 to 0.16 with 300 |
 | `TestKnownIssueFlushDelaysPaymentsAfterOverload` | 250 ms with the default write buffer | 0.5 to 2.6 s, by seed |
 | `TestKnownIssueFeedCostOfBusiestNodeGrows` | 1.25 times at twice the nodes | 1.02 to 1.31, by seed |

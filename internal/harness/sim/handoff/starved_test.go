@@ -89,15 +89,12 @@ func TestStarvedNodeShedsItsLeaders(t *testing.T) {
 	})
 }
 
-// Expected to fail: a starved node must shed its leaders within the time of a drain on a whole core.
-func TestKnownIssueStarvedNodeShedsItsLeadersLate(t *testing.T) {
+func TestStarvedNodeShedsItsLeadersWithinTimeOfHealthyDrain(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, newStormConfig(), 1, func(script *sim.Script) {
 		s := degradeStarvedNode(script)
 		s.SleepFor(maxStormDrainTime)
-		leaderCount := s.GetMachine(1).Process.Node.GetLeaderCount()
-		t.Logf("node 1 leads %d partitions", leaderCount)
-		s.ExpectKnownIssue(leaderCount > 0, leaderCount)
+		requireNoLeaders(script, 1)
 		s.commitRemaining()
 	})
 }
