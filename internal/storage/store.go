@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/storage/changelog"
@@ -22,6 +23,8 @@ type Store struct {
 	outcomeFilter outcomeFilter
 	engine        engine.Engine
 	bufferLimit   int
+	// flushBytes is the size at which the buffer is full. It is below bufferLimit while flushes are slow.
+	flushBytes int
 	// maxBatchBytes is the size of the buffer at which it is flushed inside an entry.
 	maxBatchBytes int
 	// readBytes is the total behind every Meter.
@@ -46,7 +49,7 @@ type Store struct {
 func NewStore(target engine.Engine, bufferLimit int) *Store {
 	return &Store{
 		outcomeFilter: newOutcomeFilter(bufferLimit / 2),
-		engine:        target, bufferLimit: bufferLimit, maxBatchBytes: defaultMaxBatchBytes,
+		engine:        target, bufferLimit: bufferLimit, flushBytes: bufferLimit, maxBatchBytes: defaultMaxBatchBytes,
 	}
 }
 
@@ -105,11 +108,22 @@ const minBulkRowCount, maxBulkRowCount = 16, 512
 // endEntry flushes a full buffer. A partition that is receiving a handoff waits for
 // the takeover, so that the chunks are never written.
 func (s *Store) endEntry() {
-	isFull := s.bufferedBytes >= s.bufferLimit || s.bulkRowCount >= maxBulkRowCount
+	isFull := s.bufferedBytes >= s.flushBytes || s.bulkRowCount >= maxBulkRowCount
 	if len(s.deletedSpans) > 0 || isFull && s.deferredBytes >= maxDeferredFactor*s.bufferLimit {
 		s.Flush()
 	} else if isFull {
-		s.flushExcept(isReceivingHandoff)
+		s.adjustFlushBytes(s.clock.measureDuration(func() { s.flushExcept(isReceivingHandoff) }))
+	}
+}
+
+// A flush of the default buffer takes 1 to 2 ms. A loop on which one exceeds maxFlushDuration flushes less at a time.
+const minFlushBytes, maxFlushDuration = 16 << 10, 10 * time.Millisecond
+
+func (s *Store) adjustFlushBytes(flushDuration time.Duration) {
+	if flushDuration > maxFlushDuration {
+		s.flushBytes = min(max(s.flushBytes/2, minFlushBytes), s.bufferLimit)
+	} else if flushDuration <= maxFlushDuration/2 {
+		s.flushBytes = min(2*s.flushBytes, s.bufferLimit)
 	}
 }
 

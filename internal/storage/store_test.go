@@ -3,6 +3,9 @@ package storage
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
@@ -42,4 +45,49 @@ func TestFullBufferSkipsPartitionThatReceivesHandoff(t *testing.T) {
 		fillBuffer(receiving, fmt.Sprint("b", index))
 	}
 	checkStored(receiving, "a", true)
+}
+
+// clockedEngine advances now by rowDuration for each row of a batch, and records the size of the last one.
+type clockedEngine struct {
+	engine.Engine
+	now, rowDuration time.Duration
+	lastRowCount     int
+}
+
+type clockedBatch struct {
+	engine.Batch
+	target *clockedEngine
+}
+
+func (e *clockedEngine) NewBatch() engine.Batch {
+	e.lastRowCount = 0
+	return clockedBatch{e.Engine.NewBatch(), e}
+}
+
+func (b clockedBatch) Set(key, value []byte) {
+	b.target.now += b.target.rowDuration
+	b.target.lastRowCount++
+	b.Batch.Set(key, value)
+}
+
+func TestFlushSizeFollowsSpeedOfLoop(t *testing.T) {
+	const bufferBytes, rowBytes = 256 << 10, 1 << 10
+	target := &clockedEngine{Engine: engine.NewMemory()}
+	Initialize(target, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
+	store := NewStore(target, bufferBytes)
+	store.SetClock(func() time.Duration { return target.now })
+	partition := store.Load(1, 0)
+	for _, testCase := range []struct {
+		rowDuration   time.Duration
+		expectedBytes int
+	}{{time.Microsecond, bufferBytes}, {maxFlushDuration / 100, 64 * rowBytes}, {time.Second, minFlushBytes}, {time.Microsecond, bufferBytes}} {
+		target.rowDuration = testCase.rowDuration
+		for range 4 * bufferBytes / rowBytes {
+			index := partition.State.AppliedIndex + 1
+			write := &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_PUT, Key: fmt.Append(nil, index), Value: make([]byte, rowBytes)}
+			record := &logpb.TransactionRecord{Writes: []*api.Mutation{write}}
+			partition.Apply(Entry{Index: index, Term: 1, Command: &logpb.Command{Body: &logpb.Command_RestoreRows{RestoreRows: record}}}, 0)
+		}
+		require.InDelta(t, testCase.expectedBytes/rowBytes, target.lastRowCount, 2, "rows per flush at %v per row", testCase.rowDuration)
+	}
 }

@@ -29,16 +29,26 @@ type readClock func() time.Duration
 
 // measureRead calls read, which returns the size of its value, and returns the bytes to charge.
 func (c readClock) measureRead(read func() (valueBytes int)) (chargedBytes int) {
-	if c == nil {
-		return read() + pointReadBytes
-	}
-	startTime := c()
-	valueBytes := read()
-	return max(valueBytes+pointReadBytes, int((c()-startTime)/byteDuration))
+	var valueBytes int
+	duration := c.measureDuration(func() { valueBytes = read() })
+	return max(valueBytes+pointReadBytes, int(duration/byteDuration))
 }
 
-// SetClock makes the meters charge each slow read by its duration. clock must be safe for concurrent use.
-func (s *Store) SetClock(clock func() time.Duration) { s.clock = clock }
+func (c readClock) measureDuration(work func()) time.Duration {
+	if c == nil {
+		work()
+		return 0
+	}
+	startTime := c()
+	work()
+	return c() - startTime
+}
+
+// SetClock makes the meters charge each slow read by its duration, and the buffer grow only while
+// its flushes are fast. clock must be safe for concurrent use.
+func (s *Store) SetClock(clock func() time.Duration) {
+	s.clock, s.flushBytes = clock, min(minFlushBytes, s.bufferLimit)
+}
 
 // Meter measures the reads of a store since StartMeter.
 type Meter struct {
