@@ -17,7 +17,7 @@ const (
 	paymentTimeout = 30 * time.Second
 	// warmUpDuration fills the pipeline before a rate is measured.
 	warmUpDuration = 500 * time.Millisecond
-	// overloadSlowdown is the CPUSlowdown of the nodes. A flush of the write buffer then takes about 350 ms.
+	// overloadSlowdown is the CPUSlowdown of the nodes.
 	overloadSlowdown = 150
 )
 
@@ -218,13 +218,8 @@ func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
 					factor = 4
 				}
 				t.Run(fmt.Sprintf("%s, %d clients, factor %g", kind.name, clientCount, factor), func(t *testing.T) {
-					config := sim.NewScriptConfig()
-					if kind.isOneShot && !kind.isCrossPartition {
-						// Only this kind fills the write buffer, whose flush alone exceeds recoveredLatency.
-						config.Settings.WriteBufferBytes *= overloadSlowdown
-					}
 					t.Parallel()
-					runConfiguredOverloadScript(t, config, kind, clientCount, func(s *overloadScript) {
+					runOverloadScript(t, kind, clientCount, func(s *overloadScript) {
 						capacity := s.measureCapacity()
 						startTime := s.Now
 						s.offerLoad(factor*capacity, duration, paymentTimeout)
@@ -242,20 +237,19 @@ func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
 	}
 }
 
-// Expected to fail: with the default write buffer too, each payment must commit within 250 ms from 1 s after an overload.
-func TestKnownIssueFlushDelaysPaymentsAfterOverload(t *testing.T) {
+// A flush of the whole write buffer would take these loops 350 ms.
+func TestFlushDelaysNoPaymentAfterOverload(t *testing.T) {
 	t.Parallel()
-	sim.SearchSeedsForKnownIssue(t, 30, func(seed uint64) (isShown bool, actual any) {
-		var maxLatency time.Duration
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+3; seed++ {
 		runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKind{isOneShot: true}, 10, func(s *overloadScript) {
 			capacity := s.measureCapacity()
 			s.offerLoad(2*capacity, 3*time.Second, paymentTimeout)
 			recoveredTime := s.Now + time.Second
 			s.offerLoad(capacity/2, 2*time.Second, paymentTimeout)
-			maxLatency = s.measureMaxLatency(recoveredTime)
+			s.waitForPayments()
+			s.requireCommits(recoveredTime, 250*time.Millisecond)
 		})
-		return maxLatency > 250*time.Millisecond, maxLatency
-	})
+	}
 }
 
 func TestOverloadLeavesNoOutcomeUnknownAtShortDeadline(t *testing.T) {
