@@ -9,8 +9,11 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/handoffdb/handoffdb/internal/util/hardware"
 )
 
 const (
@@ -72,10 +75,20 @@ func newValueCache(byteCount int) (*valueCache, error) {
 	cache := &valueCache{memory: memory, seed: maphash.MakeSeed()}
 	for index := range cache.shards {
 		region := memory[index*shardBytes:][:shardBytes]
+		adviseHugeTail(region[:ringBytes])
+		adviseHugeTail(region[ringBytes:])
 		cache.shards[index] = valueShard{ring: region[:ringBytes], slots: castToSlots(region[ringBytes:]), end: 1, maxBytesPerSlot: uint64(ringBytesPerSlot/2 + index*ringBytesPerSlot/2/valueShardCount)}
 		cache.shards[index].slotCount.Store(maxRecordBytes / ringBytesPerSlot)
 	}
 	return cache, nil
+}
+
+// adviseHugeTail requests huge pages for region, except for its start, so that few rows take little memory.
+func adviseHugeTail(region []byte) {
+	const hugePageBytes = 2 << 20
+	if start := hugePageBytes + int(-uintptr(unsafe.Pointer(&region[0]))%hugePageBytes); start+hugePageBytes <= len(region) {
+		hardware.AdviseHugePages(region[start:][:(len(region)-start)/hugePageBytes*hugePageBytes])
+	}
 }
 
 func (c *valueCache) close() error { return unix.Munmap(c.memory) }
