@@ -22,7 +22,13 @@ const (
 // small node for seconds, since it takes 10 ms whenever an event loop yields. See journal/scale.md.
 type pacer struct {
 	coreCount int
-	isUrgent  func() bool
+	// getUrgency raises a job's share of a core, from an eighth of the cores at 0 to all of it at 1.
+	getUrgency func() float64
+}
+
+// computeUrgency returns the position of count between startCount and limitCount, from 0 to 1.
+func computeUrgency(count, startCount, limitCount int) float64 {
+	return min(max(float64(count-startCount)/float64(limitCount-startCount), 0), 1)
 }
 
 // startJob returns the function that a job must call every millisecond or so. It may sleep.
@@ -33,9 +39,8 @@ func (p pacer) startJob() (pause func()) {
 	sliceStartTime := time.Now()
 	return func() {
 		if slice := min(time.Since(sliceStartTime), maxSliceDuration); slice >= minSliceDuration {
-			if !p.isUrgent() {
-				time.Sleep(slice*unpacedCoreCount/time.Duration(p.coreCount) - slice)
-			}
+			minShare := float64(p.coreCount) / unpacedCoreCount
+			time.Sleep(time.Duration(float64(slice)/(minShare+(1-minShare)*p.getUrgency())) - slice)
 			sliceStartTime = time.Now()
 		}
 	}

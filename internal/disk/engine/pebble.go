@@ -56,7 +56,7 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	}
 	p := &Pebble{options: &options, levels: newLevelWatcher(), slowScans: make(chan struct{}, 1)}
 	options.fileSystem = monitoredFileSystem{options.fileSystem, &p.reads}
-	p.buffer, p.pacer = newWriteBuffer(&options), pacer{runtime.GOMAXPROCS(0), p.isUrgent}
+	p.buffer, p.pacer = newWriteBuffer(&options), pacer{runtime.GOMAXPROCS(0), p.getUrgency}
 	disk := blobFileSystem{countingFileSystem{options.fileSystem, &p.writtenBytes}, &options}
 	p.fileSystem = &reservingFileSystem{FS: bufferedFileSystem{&pacedFileSystem{disk, p.pacer}}}
 	databaseOptions, opening := options.buildDatabaseOptions(), &openingFileSystem{FS: p.fileSystem}
@@ -135,8 +135,13 @@ func (p *Pebble) IsBacklogged() bool {
 	return p.buffer.isBacklogged() || p.levels.isBacklogged()
 }
 
-// isUrgent reports whether slowing down flushes or compactions would make them fall behind.
-func (p *Pebble) isUrgent() bool { return p.IsBacklogged() || p.buffer.isFlushUrgent() }
+// getUrgency returns how close flushes or compactions are to falling behind.
+func (p *Pebble) getUrgency() float64 {
+	if p.buffer.isBacklogged() || p.buffer.isFlushUrgent() {
+		return 1
+	}
+	return p.levels.getUrgency()
+}
 
 // GetCacheBytes returns the memory that the caches and memtables take now.
 func (p *Pebble) GetCacheBytes() int64 {

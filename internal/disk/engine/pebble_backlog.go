@@ -9,7 +9,7 @@ import (
 
 // backlogSublevelCount is the depth of level 0 from which compactions count as
 // behind. Every sublevel adds a filter probe to each point read, and a seek to each scan.
-const backlogSublevelCount = 2 * compactionSublevelCount
+const backlogSublevelCount = 5 * compactionSublevelCount / 2
 
 // levelWatcher follows the changes to the database's tables.
 type levelWatcher struct {
@@ -24,6 +24,14 @@ func newLevelWatcher() *levelWatcher {
 }
 
 func (w *levelWatcher) isBacklogged() bool { return w.sublevelCount.Load() >= backlogSublevelCount }
+
+// getUrgency rises gradually, so that steady writes find the pace that they need. With one threshold,
+// compactions would alternate between falling behind and taking a whole core. A deeper level 0
+// also makes them cheaper, since each rewrites the next level for more new rows.
+func (w *levelWatcher) getUrgency() float64 {
+	const startCount = 3 * compactionSublevelCount / 2
+	return computeUrgency(int(w.sublevelCount.Load()), startCount, backlogSublevelCount)
+}
 
 func (w *levelWatcher) buildListener() pebble.EventListener {
 	return pebble.EventListener{

@@ -71,7 +71,7 @@ func newWriteBuffer(options *PebbleOptions) *writeBuffer {
 // start takes the function that stores a memtable in the database, atomically and durably.
 func (b *writeBuffer) start(writeMemtable func(memtableView), coreCount int) {
 	b.workers.Go(func() { b.flushMemtables(writeMemtable) })
-	b.workers.Go(func() { b.mergeRuns(pacer{coreCount, b.isMergeUrgent}) })
+	b.workers.Go(func() { b.mergeRuns(pacer{coreCount, b.getMergeUrgency}) })
 }
 
 // close flushes the buffer and ends its goroutines.
@@ -119,11 +119,13 @@ func (b *writeBuffer) isFlushUrgent() bool {
 	return len(views) > 1 && views[0].isHalfFull
 }
 
-// isMergeUrgent reports whether the unmerged runs would slow down the start of a scan.
-func (b *writeBuffer) isMergeUrgent() bool {
-	const maxRunCount = 6 * mergedRunCount
-	active := b.state.Load().getActive()
-	return active != nil && len(active.runs) > maxRunCount
+// getMergeUrgency returns how close the unmerged runs are to slowing down the start of a scan.
+func (b *writeBuffer) getMergeUrgency() float64 {
+	const startRunCount, maxRunCount = 4 * mergedRunCount, 6 * mergedRunCount
+	if active := b.state.Load().getActive(); active != nil {
+		return computeUrgency(len(active.runs), startRunCount, maxRunCount)
+	}
+	return 0
 }
 
 // changeState publishes a modified copy of the state. The caller holds mutex.
