@@ -15,19 +15,20 @@ func TestPacedFileLimitsShareOfCores(t *testing.T) {
 		name      string
 		category  vfs.DiskWriteCategory
 		coreCount int
-		isUrgent  bool
+		urgency   float64
 		expected  time.Duration
 	}{
-		{"compaction on two cores", "pebble-compaction", 2, false, 4 * workDuration},
-		{"flush on four cores", "pebble-memtable-flush", 4, false, 2 * workDuration},
-		{"many cores", "pebble-compaction", 32, false, workDuration},
-		{"urgent", "pebble-compaction", 2, true, workDuration},
-		{"other file", vfs.WriteCategoryUnspecified, 2, false, workDuration},
+		{"compaction on two cores", "pebble-compaction", 2, 0, 4 * workDuration},
+		{"flush on four cores", "pebble-memtable-flush", 4, 0, 2 * workDuration},
+		{"many cores", "pebble-compaction", 32, 0, workDuration},
+		{"urgent", "pebble-compaction", 2, 1, workDuration},
+		{"partly urgent", "pebble-compaction", 2, 1.0 / 3, 2 * workDuration},
+		{"other file", vfs.WriteCategoryUnspecified, 2, 0, workDuration},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				fileSystem := pacedFileSystem{vfs.NewMem(), pacer{testCase.coreCount, func() bool { return testCase.isUrgent }}}
+				fileSystem := pacedFileSystem{vfs.NewMem(), pacer{testCase.coreCount, func() float64 { return testCase.urgency }}}
 				file, err := fileSystem.Create("table", testCase.category)
 				require.NoError(t, err)
 				startTime := time.Now()
