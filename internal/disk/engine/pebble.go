@@ -36,7 +36,8 @@ type Pebble struct {
 	writtenBytes     atomic.Uint64
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
-	writerOptions    sstable.WriterOptions
+	// A flush writes tables for level 0, and an ingestion mostly for a lower one.
+	flushOptions, ingestionOptions sstable.WriterOptions
 	// flushBoundaries belongs to writeMemtable.
 	flushBoundaries [][]byte
 }
@@ -80,7 +81,8 @@ func OpenPebble(directory string, options PebbleOptions) (_ *Pebble, err error) 
 	if p.values, err = newValueCache(int(options.CacheBytes / valueCacheDivisor)); err != nil {
 		return nil, errors.Join(err, p.database.Close())
 	}
-	p.writerOptions = databaseOptions.MakeWriterOptions(0, p.database.TableFormat())
+	p.flushOptions = databaseOptions.MakeWriterOptions(0, p.database.TableFormat())
+	p.ingestionOptions = databaseOptions.MakeWriterOptions(1, p.database.TableFormat())
 	p.tables = newTableIndex(p.database, directory, databaseOptions, &options)
 	p.tables.refresh()
 	p.buffer.start(p.writeMemtable, p.pacer.coreCount)

@@ -149,7 +149,7 @@ func (t *flushedTables) findBoundary(key []byte) (boundary []byte) {
 }
 
 func (t *flushedTables) startTable() error {
-	writer, path, err := t.engine.createStagedTable(t.engine.fileSystem)
+	writer, path, err := t.engine.createStagedTable(t.engine.fileSystem, t.engine.flushOptions)
 	if err != nil {
 		return err
 	}

@@ -21,14 +21,14 @@ const stagingSyncBytes = 512 << 10
 const ingestionMarginBytes = 16 * spaceCheckBytes
 
 // createStagedTable returns the writer of a new table in the staging directory.
-func (p *Pebble) createStagedTable(fileSystem vfs.FS) (writer *sstable.Writer, path string, err error) {
+func (p *Pebble) createStagedTable(fileSystem vfs.FS, options sstable.WriterOptions) (writer *sstable.Writer, path string, err error) {
 	path = fileSystem.PathJoin(p.stagingDirectory, fmt.Sprintf("%d.sst", p.stagedFileCount.Add(1)))
 	file, err := fileSystem.Create(path, flushCategory)
 	if err != nil {
 		return nil, "", err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: stagingSyncBytes})
-	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.writerOptions), path, nil
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), path, nil
 }
 
 // pebbleIngestion writes tables that hold the new keys and range deletions for
@@ -130,7 +130,7 @@ func (i *pebbleIngestion) ensureFile() error {
 		return nil
 	}
 	// Unlike a flush, an ingestion is not paced.
-	writer, path, err := i.engine.createStagedTable(bufferedFileSystem{i.engine.options.fileSystem})
+	writer, path, err := i.engine.createStagedTable(bufferedFileSystem{i.engine.options.fileSystem}, i.engine.ingestionOptions)
 	if err != nil {
 		return err
 	}

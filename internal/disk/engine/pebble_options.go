@@ -46,8 +46,9 @@ const (
 	// Pebble keeps half of PebbleOptions.OpenFileCount open, within these bounds. Point reads
 	// use the rest.
 	minPebbleFileCount, maxPebbleFileCount = 64, 10_000
-	// bloomBitsPerKey gives 1% false positives.
-	bloomBitsPerKey = 10
+	// bloomBitsPerKey gives 1% false positives, each of which reads a block. Level 0 has most
+	// layers and few of the keys, so its filters are larger.
+	bloomBitsPerKey, flushedBloomBitsPerKey = 10, 16
 )
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
@@ -203,8 +204,8 @@ func (o *PebbleOptions) buildDatabaseOptions() *pebble.Options {
 			TargetGarbageRatio:    o.getGarbageRatio(),
 		}
 	}
-	// The other levels inherit the filter policy.
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	// The other levels inherit the second policy.
+	options.Levels[0].FilterPolicy, options.Levels[1].FilterPolicy = bloom.FilterPolicy(flushedBloomBitsPerKey), bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(max(o.getFlushedTableBytes(), minMemtableBytes/tablesPerMemtable))<<level, maxTableBytes)
