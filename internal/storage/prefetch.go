@@ -90,6 +90,7 @@ func (p *Prober) Finish() (job func()) {
 // tells what the loop will be charged. Otherwise each page of a batch of keys that stay slow
 // would load all later pages too.
 func loadIntoCaches(reader engine.Reader, clock readClock, keys [][]byte, spans []engine.Span, maxBytes int) {
+	growStack(0)
 	for ; len(keys) > 0 && maxBytes > 0; keys = keys[1:] {
 		var value []byte
 		read := func() int {
@@ -112,6 +113,15 @@ func loadIntoCaches(reader engine.Reader, clock readClock, keys [][]byte, spans 
 		}
 		iterator.Close()
 	}
+}
+
+// growStack gives a new goroutine the stack that a read takes. The runtime would otherwise copy it
+// twice in the middle of the read, which costs a third as much as the read.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [6 << 10]byte
+	return frame[index]
 }
 
 // readRecorder answers reads as an empty engine would, and records them.
