@@ -43,6 +43,7 @@ func (f *tableFile) ReadAt(ctx context.Context, data []byte, offset int64) error
 
 // Probe implements Engine. It leaves a small value in the value cache, so the table is read once.
 func (p *Pebble) Probe(key []byte) (valueBytes int, isCached bool) {
+	p.values.prefetchSlot(key)
 	if valueBytes, isKnown := p.buffer.getValueBytes(key); isKnown {
 		return valueBytes, true
 	}

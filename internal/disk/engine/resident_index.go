@@ -19,7 +19,7 @@ type residentIndex struct {
 	blocks separatorTree
 	memory block.Value
 	// source verifies checksums and decompresses, but has no cache.
-	source *block.Reader
+	source block.Reader
 	schema *colblk.KeySchema
 	// decodeBlock is bound once, to spare an allocation.
 	decodeBlock func(*block.Metadata, []byte) error
@@ -33,7 +33,7 @@ func loadResidentIndex(source *block.Reader, layout *sstable.Layout, schema *col
 			return nil, err
 		}
 	}
-	x := &residentIndex{blocks: builder.finishTree(), source: source, schema: schema}
+	x := &residentIndex{blocks: builder.finishTree(), source: *source, schema: schema}
 	x.memory = block.Alloc(len(x.blocks.nodes), nil)
 	x.blocks.nodes = append(x.memory.BlockData()[:0], x.blocks.nodes...)
 	x.decodeBlock = func(metadata *block.Metadata, data []byte) error {

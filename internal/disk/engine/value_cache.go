@@ -117,6 +117,12 @@ func (s *valueShard) getSlot(hash keyHash) *atomic.Uint64 {
 	return &s.slots[uint64(hash)/valueShardCount&(s.slotCount.Load()-1)]
 }
 
+// prefetchSlot starts the load that get begins with, so that it overlaps the caller's next one.
+func (c *valueCache) prefetchSlot(key []byte) {
+	shard, hash := c.locateKey(key)
+	shard.getSlot(hash).Load()
+}
+
 // get returns a copy of the value of key. On a miss it caches the result of read.
 func (c *valueCache) get(key []byte, read func(key []byte) ([]byte, bool)) (value []byte, found bool) {
 	shard, hash := c.locateKey(key)
