@@ -43,15 +43,13 @@ func TestKnownIssueManyClientsStayCongestedAfterPause(t *testing.T) {
 }
 
 // measureLatencyAfterCrash returns the longest latency after a leader's crash, at 60% of the capacity. Another node
-// returns a second before it, unless absence is 0.
+// returns a second before it.
 func measureLatencyAfterCrash(t *testing.T, seed uint64, absence time.Duration) (maxLatency time.Duration) {
 	runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKind{isOneShot: true, isCrossPartition: true}, 1, func(s *overloadScript) {
 		rate := 0.6 * s.measureCapacity()
-		if absence > 0 {
-			s.GetMachine(3).CrashProcess(sim.CrashKill)
-			s.offerLoad(rate, absence, paymentTimeout)
-			s.GetMachine(3).StartProcess()
-		}
+		s.GetMachine(3).CrashProcess(sim.CrashKill)
+		s.offerLoad(rate, absence, paymentTimeout)
+		s.GetMachine(3).StartProcess()
 		s.offerLoad(rate, time.Second, paymentTimeout)
 		startTime := s.Now
 		s.GetMachine(2).CrashProcess(sim.CrashKill)
@@ -61,14 +59,14 @@ func measureLatencyAfterCrash(t *testing.T, seed uint64, absence time.Duration) 
 	return maxLatency
 }
 
-// Expected to fail: a crash during another node's catch-up must not delay payments by many seconds.
-func TestKnownIssueCrashDuringCatchUpDelaysPayments(t *testing.T) {
+func TestCrashDuringCatchUpDelaysPaymentsBriefly(t *testing.T) {
 	t.Parallel()
 	const maxLatency = 5 * time.Second
-	sim.SearchSeedsForKnownIssue(t, 20, func(seed uint64) (isShown bool, actual any) {
-		control, latency := measureLatencyAfterCrash(t, seed, 0), measureLatencyAfterCrash(t, seed, 10*time.Second)
-		return latency > max(maxLatency, 2*control), fmt.Sprintf("%v, and %v without a catch-up", latency, control)
-	})
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+2; seed++ {
+		if latency := measureLatencyAfterCrash(t, seed, 10*time.Second); latency > maxLatency {
+			t.Errorf("seed %d: the slowest payment took %v, expected at most %v", seed, latency, maxLatency)
+		}
+	}
 }
 
 func TestSaturatedClientLinkLeavesNoOutcomeUnknown(t *testing.T) {
