@@ -20,7 +20,7 @@
 // Each batch is appended to a memtable of this package, which has a hash table for point reads and
 // sorted runs for scans. A full memtable of up to 512 MiB is written as tables, which Pebble
 // ingests atomically. Level 0 is compacted once it is ten tables deep. On fewer than eight cores,
-// flushes, compactions and merges of runs pause regularly unless they are behind. A background job compacts the
+// flushes, compactions and merges of runs pause regularly, and less as they fall behind. A background job compacts the
 // ranges in which most rows are deleted.
 //
 // # Point reads

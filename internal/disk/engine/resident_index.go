@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
 
-// residentIndex finds a key's data block in memory. It takes a fifth of the size of the table's own
+// residentIndex finds a key's data block in memory. It takes less than half the size of the table's own
 // index blocks, which have each key in full.
 type residentIndex struct {
 	// blocks holds the extent of each data block with its trailer. Its nodes lie in memory, outside Go's heap.

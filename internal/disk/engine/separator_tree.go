@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// separatorsPerNode gives a node about five cache lines, which are loaded together.
+	// separatorsPerNode gives a node 5 to 12 cache lines, which are loaded together.
 	separatorsPerNode = 32
 	// maxPrefetchedNodeBytes bounds that load for long keys, of which a search skips most bytes.
 	maxPrefetchedNodeBytes = 1 << 10
@@ -18,8 +18,8 @@ const (
 // extent is the range [offset, offset+length) of a file or a slice.
 type extent struct{ offset, length uint64 }
 
-// separatorTree is an immutable B-tree from ascending keys to extents. An entry takes about
-// 10 bytes, and a search waits for memory once per level.
+// separatorTree is an immutable B-tree from ascending keys to extents. It stores no prefix
+// twice in a row, and a search waits for memory once per level.
 //
 // A node is the offset of its first extent, and then for each entry the length of the prefix that its key
 // shares with the previous one, the length of the rest, the rest, and the length of its extent, which
