@@ -74,7 +74,7 @@ groups:
         annotations:
           summary: "The 99th percentile of log writes on {{ $labels.instance }} is {{ $value | humanizeDuration }}. Look for other programs that use its disk."
       - alert: HandoffDBCompactionsBehind
-        expr: handoffdb_level0_sublevels >= 20
+        expr: handoffdb_level0_sublevels >= 25
         for: 15m
         labels: {severity: warning}
         annotations:
