@@ -82,7 +82,7 @@ func (w *Waiter) Run() error {
 		}
 		now := w.platform.GetMonotonicTime()
 		w.recordFailure(err, now)
-		if reason := w.GetReason(); reason != loggedReason && now >= nextLogTime {
+		if reason := w.GetReason(); reason != "" && reason != loggedReason && now >= nextLogTime {
 			w.config.Logger.Warn("waiting for a cluster", "reason", reason)
 			loggedReason, nextLogTime = reason, now+logInterval
 		}
