@@ -2103,8 +2103,10 @@ type NodeStatus struct {
 	LoopLoads []*LoopLoad `protobuf:"bytes,650,rep,name=loop_loads,json=loopLoads,proto3" json:"loop_loads,omitempty"`
 	// The size of the volume of the data directory, or 0 if that is unknown.
 	DiskCapacityBytes uint64 `protobuf:"varint,651,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Identifies the process, from whose start the counts are. Builds without format version 5 omit it.
+	Incarnation   uint64 `protobuf:"fixed64,700,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2336,6 +2338,13 @@ func (x *NodeStatus) GetLoopLoads() []*LoopLoad {
 func (x *NodeStatus) GetDiskCapacityBytes() uint64 {
 	if x != nil {
 		return x.DiskCapacityBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -3132,7 +3141,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rrebuild_count\x18\x06 \x01(\x04R\frebuildCount\x12\x1f\n" +
 	"\vabort_count\x18\a \x01(\x04R\n" +
 	"abortCount\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xb2\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xd5\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
@@ -3168,7 +3177,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fmisplaced_count\x18\xd8\x03 \x01(\rR\x0emisplacedCount\x123\n" +
 	"\n" +
 	"loop_loads\x18\x8a\x05 \x03(\v2\x13.handoffdb.LoopLoadR\tloopLoads\x12/\n" +
-	"\x13disk_capacity_bytes\x18\x8b\x05 \x01(\x04R\x11diskCapacityBytes\x1a;\n" +
+	"\x13disk_capacity_bytes\x18\x8b\x05 \x01(\x04R\x11diskCapacityBytes\x12!\n" +
+	"\vincarnation\x18\xbc\x05 \x01(\x06R\vincarnation\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"z\n" +

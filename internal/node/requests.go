@@ -131,7 +131,7 @@ func (n *Node) buildStatus(replicas []*api.ReplicaStatus, hasLeadersOnly bool) *
 		Draining: n.detector.Self.IsDraining, FormatVersion: n.directory.GetFormatVersion(), RequiredFormatVersion: n.GetClusterRecord().GetMinFormatVersion(),
 		Stalled: n.detector.Self.IsStalled || n.detector.Self.IsDiskFull(), DiskState: n.detector.Self.DiskState, Degradation: n.detector.GetDegradation(),
 		ClusterIdentity: n.GetClusterRecord().GetIdentity(), Lineage: n.GetClusterRecord().GetLineage(), LacksReplicas: n.lacksReplicas,
-		UnreachableIds: n.listUnreachablePeers(), Policy: n.directory.GetPolicy(),
+		UnreachableIds: n.listUnreachablePeers(), Policy: n.directory.GetPolicy(), Incarnation: n.detector.Self.Incarnation,
 	}
 	for _, replica := range replicas {
 		if replica.AwaitsSplit {

@@ -40,6 +40,7 @@ func MergePaymentsReports(reports []PaymentsReport) (*PaymentsReport, error) {
 		merged.addSetupFigures(report.SetupFigures)
 		// Every shard measures the whole cluster.
 		merged.ServerCPUSeconds = max(merged.ServerCPUSeconds, report.ServerCPUSeconds)
+		merged.StatusError = cmp.Or(merged.StatusError, report.StatusError)
 		merged.MemoryMegabytes = max(merged.MemoryMegabytes, report.MemoryMegabytes)
 	}
 	for index := range merged.Series {

@@ -244,11 +244,16 @@ func (h *Harness) measurePayments(ctx context.Context, data *dataSet, payments s
 		report.StatusError = err.Error()
 		return nil
 	}
-	report.ServerCPUSeconds = roundFigure(after.getCPUSeconds() - before.getCPUSeconds())
 	report.MemoryMegabytes = convertToMegabytes(after.getMaxResidentBytes())
+	cpuSeconds, writtenBytes, err := after.getUsageSince(before)
+	if err != nil {
+		report.StatusError = err.Error()
+		return nil
+	}
+	report.ServerCPUSeconds = roundFigure(cpuSeconds)
 	if options.Shard.Count == 1 {
 		report.computeEfficiency()
-		report.DiskBytesPerPayment = roundFigure(float64(after.getWrittenBytesSince(before)) / max(float64(report.Committed), 1))
+		report.DiskBytesPerPayment = roundFigure(float64(writtenBytes) / max(float64(report.Committed), 1))
 	}
 	return nil
 }

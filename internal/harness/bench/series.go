@@ -41,7 +41,11 @@ func (h *Harness) recordSeries(ctx context.Context, load *paymentLoad, previous 
 			point.StatusError = err.Error()
 			return
 		}
-		point.ServerCores = roundFigure((status.getCPUSeconds() - previous.getCPUSeconds()) / time.Since(previousTime).Seconds())
+		cpuSeconds, _, err := status.getUsageSince(previous)
+		if err != nil {
+			point.StatusError = err.Error()
+		}
+		point.ServerCores = roundFigure(cpuSeconds / time.Since(previousTime).Seconds())
 		point.MemoryMegabytes = convertToMegabytes(status.getMaxResidentBytes())
 		point.ReplicaMegabytes = convertToMegabytes(status.getReplicaBytes())
 		previous, previousTime = status, time.Now()

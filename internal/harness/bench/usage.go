@@ -44,12 +44,16 @@ func (h *Harness) queryClusterStatus(ctx context.Context, nodeIDs []uint64, quer
 	return status, group.Wait()
 }
 
-func (s clusterStatus) getCPUSeconds() float64 {
-	var total time.Duration
-	for _, node := range s {
-		total += time.Duration(node.CpuNanoseconds)
+// getUsageSince fails if a node has restarted since before, because its counts then begin anew.
+func (s clusterStatus) getUsageSince(before clusterStatus) (cpuSeconds float64, writtenBytes uint64, err error) {
+	for index, node := range s {
+		if node.Incarnation != before[index].Incarnation {
+			return 0, 0, fmt.Errorf("node %d has restarted, so its CPU time is unknown", node.Node.GetId())
+		}
+		cpuSeconds += time.Duration(node.CpuNanoseconds - before[index].CpuNanoseconds).Seconds()
+		writtenBytes += node.WrittenBytes - before[index].WrittenBytes
 	}
-	return total.Seconds()
+	return cpuSeconds, writtenBytes, nil
 }
 
 func (s clusterStatus) getMaxResidentBytes() (residentBytes uint64) {
@@ -57,14 +61,6 @@ func (s clusterStatus) getMaxResidentBytes() (residentBytes uint64) {
 		residentBytes = max(residentBytes, node.ResidentBytes)
 	}
 	return residentBytes
-}
-
-// getWrittenBytesSince counts too little for a node that has restarted since before.
-func (s clusterStatus) getWrittenBytesSince(before clusterStatus) (byteCount uint64) {
-	for index, node := range s {
-		byteCount += node.WrittenBytes - min(before[index].WrittenBytes, node.WrittenBytes)
-	}
-	return byteCount
 }
 
 // getClientCPUSeconds returns the user and system time of this process, or 0 if unknown.
