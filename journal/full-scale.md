@@ -1,5 +1,7 @@
 # The full load on 600 nodes
 
+[where-time-goes.md](where-time-goes.md) has the later runs, and the scripts.
+
 ## Questions
 
 150,000 payments/s on 600 nodes take about 150 cores for the servers alone, at the production rate per node, so one 32-core machine
@@ -16,7 +18,7 @@ cannot tell whether that load holds through a storm, a large transaction, three 
 ## Pilots
 
 All runs used one timed script per machine, so that no step waited for a person. An echo of three 200-byte round trips in a row ran from every
-driver to every server machine. `docs/performance.md` has the method and the figures of the second pilot and the last run.
+driver to every server machine. `docs/performance.md` at 1adb5090 has the method and the figures of the second pilot and the last run.
 
 | Layout | Servers' CPU | p50; p99, ms | Slowest | Failed |
 |---|---|---|---|---|

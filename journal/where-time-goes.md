@@ -168,3 +168,7 @@ A saturated payment costs 145 µs in all, so the same code probably runs on cold
 The same cluster then ran 300,000 payments/s for 25 s, without the feed's readers. **None of 7.6 million failed,** and the data verified. The median was 31 ms, the nodes used 24% of their machines' cores, and 31% stayed idle.
 
 Two drivers with 40% of steal time saturated their own tunnels. Their medians rose to 2.5 and 3.1 s, their slowest payment took **24.5 s**, and 685 of their attempts timed out. Among the other 88 drivers, the p99 was 237 ms, but 1,700 payments took over 4 s and the slowest **17.6 s**, almost all of it in the read. The leaders' slow transactions waited for permits, for locks and for their clients, not for replication. Each slow driver sent a node only five transactions a second, which is the known gap in the detection of slow clients. So the first thing to break at this size is still a client's own link.
+
+## The earlier faults
+
+None of those of [full-scale.md](full-scale.md) came back at 150,000 payments/s: no handoff was lost, all three drains of a zone were accepted, and the lost zone's partitions served throughout, also beside machines with 70% of steal time. That is one run, on machines that were less starved on average.
