@@ -14,6 +14,9 @@ func (l *leader) Propose(command *logpb.Command, applied func(storage.Effects)) 
 // ExpediteProposals implements service.Proposer.
 func (l *leader) ExpediteProposals() { l.proposals.ExpediteBatch() }
 
+// DeferProposal implements service.Proposer.
+func (l *leader) DeferProposal() (isDeferred bool) { return l.proposals.DeferProposal() }
+
 // ConfirmLeadership implements service.Proposer.
 func (l *leader) ConfirmLeadership(confirmed func()) {
 	l.confirmations.AddCallback(confirmed)

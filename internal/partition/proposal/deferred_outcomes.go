@@ -32,7 +32,7 @@ func hashVoters(voterIDs []uint64) voterSets {
 // outcomeDeferral holds back the entries that finish committed transactions, until a leader of
 // the node sends a batch to the same voters, or until the next tick. They then share that batch's
 // packets, and its syncs on all replicas. Such a transaction is durable and acknowledged already, and its
-// leader calls ExpediteBatch as soon as anything waits for it.
+// leader calls ExpediteBatch as soon as anything waits for it. Queue.DeferProposal adds other entries.
 type outcomeDeferral struct {
 	// queues may have only such entries unsubmitted.
 	queues []*Queue
@@ -52,11 +52,22 @@ func (d *outcomeDeferral) recordProposal(q *Queue, command *logpb.Command) {
 		d.resumeQueues(allVoterSets)
 	} else if !command.GetFinish().GetOutcome().IsCommitted() || !d.areBatchesFrequent {
 		q.hasOnlyDeferredOutcomes = false
-	} else if len(q.unsubmitted) == 1 {
-		q.hasOnlyDeferredOutcomes = true
-		d.queues = append(d.queues, q)
-		d.awaitedSets.Or(uint64(q.voters))
+	} else {
+		q.DeferProposal()
 	}
+}
+
+// DeferProposal holds back the latest proposal like an outcome, if it is the only unsubmitted one and
+// a batch is likely to follow. It reports whether it does.
+func (q *Queue) DeferProposal() (isDeferred bool) {
+	d := &q.batcher.deferral
+	if len(q.unsubmitted) != 1 || q.batcher.isBusy() || !d.areBatchesFrequent {
+		return false
+	}
+	q.hasOnlyDeferredOutcomes = true
+	d.queues = append(d.queues, q)
+	d.awaitedSets.Or(uint64(q.voters))
+	return true
 }
 
 // recordBatch follows a batch of q.

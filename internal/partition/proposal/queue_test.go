@@ -138,3 +138,16 @@ func TestCommittedOutcomeJoinsOnlyBatchToSameVoters(t *testing.T) {
 	q.batcher.loop.RunTurn()
 	require.True(t, q.IsBatchDue(false), "after a batch to the same voters")
 }
+
+func TestOnlyLoneProposalIsDeferred(t *testing.T) {
+	q := newTestQueue()
+	q.completeBatch(t)
+	q.tickAfter(maxDeferringBatchInterval)
+	q.AddCommand(&logpb.Command{}, nil)
+	require.True(t, q.DeferProposal())
+	require.False(t, q.IsBatchDue(false))
+
+	q.AddCommand(&logpb.Command{}, nil)
+	require.False(t, q.DeferProposal())
+	require.Equal(t, 2, q.submitDueBatch(t, 0))
+}

@@ -18,6 +18,9 @@ const (
 	maxClockLag = 100 * time.Millisecond
 	// advanceTimeout is how long a read waits for those entries, since a partition may have lost its quorum.
 	advanceTimeout = 250 * time.Millisecond
+	// maxAdvanceDelay is how long those entries wait for a batch of payments to the same voters. In a large
+	// cluster, a read covers few partitions, and would otherwise cost as many packets and syncs as a payment.
+	maxAdvanceDelay = 30 * time.Millisecond
 )
 
 // findServing returns the Service of partitionID if the loop leads that partition, or nil.
@@ -41,6 +44,7 @@ func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges)
 		pendingCount = 0
 		s.startRead(call)
 	}
+	var deferred []*Service
 	for _, query := range request.Queries {
 		queried := s.Registry.findServing(query.PartitionId)
 		if queried == nil || queried.isAdvancingClock || !queried.MayHaveFeed() || queried.leader.GetProposedClock() >= minClock {
@@ -54,7 +58,14 @@ func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges)
 				startRead()
 			}
 		})
-		queried.leader.ExpediteProposals()
+		if queried.leader.DeferProposal() {
+			deferred = append(deferred, queried)
+		} else {
+			queried.leader.ExpediteProposals()
+		}
+	}
+	if len(deferred) > 0 {
+		s.leader.Loop.After(maxAdvanceDelay, func() { expediteAdvances(deferred) })
 	}
 	if pendingCount == 0 {
 		startRead()
@@ -65,6 +76,14 @@ func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges)
 			startRead()
 		}
 	})
+}
+
+func expediteAdvances(services []*Service) {
+	for _, s := range services {
+		if s.isAdvancingClock && !s.leader.IsFrozen() {
+			s.leader.ExpediteProposals()
+		}
+	}
 }
 
 func (s *Service) startRead(call service.Call) {

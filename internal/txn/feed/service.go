@@ -11,7 +11,8 @@
 //
 // A resolved timestamp is a function of the applied log, so a read needs no confirmation of leadership and no
 // wall clock can break it. An idle partition's clock stands still. A read therefore makes each of its partitions
-// that is behind log the current time, all in one turn and one append. Without a reader they log nothing.
+// that is behind log the current time, all in one turn and one append. On a moderately loaded node, a few such
+// entries first wait up to 30 ms for a batch to join. Without a reader they log nothing.
 // One request covers up to api.MaxChangeQueries leaders of an event loop.
 //
 // # Trimming

@@ -15,6 +15,9 @@ type Proposer interface {
 	Propose(command *logpb.Command, applied func(storage.Effects))
 	// ExpediteProposals sends the proposals so far without waiting for a larger batch.
 	ExpediteProposals()
+	// DeferProposal reports whether the latest proposal now waits for a batch whose packets and syncs it can
+	// share. ExpediteProposals, or any proposal that is not deferred, ends that.
+	DeferProposal() (isDeferred bool)
 	// ConfirmLeadership calls confirmed after a quorum has answered a message
 	// that was sent after this call.
 	ConfirmLeadership(confirmed func())

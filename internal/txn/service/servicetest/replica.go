@@ -40,6 +40,8 @@ type Replica struct {
 	Routes []*api.Route
 	// ExpediteCount counts the calls of ExpediteProposals.
 	ExpediteCount int
+	// DefersProposals is the result of DeferProposal.
+	DefersProposals bool
 	// Pending holds proposals, confirmations, bulk jobs and background jobs.
 	Pending []func()
 	// PeerCalls holds the requests to other partitions.
@@ -91,6 +93,7 @@ func (r *Replica) Go(job func())                              { r.Pending = appe
 func (r *Replica) ConfirmLeadership(confirmed func())         { r.Go(confirmed) }
 func (r *Replica) ScheduleBulk(_ int, ready func())           { r.Go(ready) }
 func (r *Replica) LimitToCopiedEntries(timestamp int64) int64 { return timestamp }
+func (r *Replica) DeferProposal() bool                        { return r.DefersProposals }
 func (r *Replica) ExpediteProposals()                         { r.ExpediteCount++ }
 
 func (r *Replica) IsKnownPartition(partitionID uint64) bool { return partitionID <= r.LastPartitionID }
