@@ -17,6 +17,9 @@ const minorityBacklogTimeout = time.Minute
 func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 	w := l.worker
 	ownState := w.runtime.GetDiskState()
+	if ownState == api.DiskState_DISK_STATE_NORMAL && !w.viewHasFullDisk {
+		return shortage
+	}
 	hasSpace := l.replica.descriptor.CanAcknowledge(func(id uint64) bool {
 		peer := w.view[id]
 		if id == w.nodeID {
@@ -66,6 +69,9 @@ func (r *replica) updateReportedIndex() uint64 {
 
 // isBackloggedVoter reports whether nodeID is a follower with a full disk whose reported index is behind.
 func (l *leader) isBackloggedVoter(nodeID uint64) bool {
+	if !l.worker.viewHasFullDisk {
+		return false
+	}
 	peer := l.worker.view[nodeID]
 	return peer.IsDiskFull() && peer.IsReachable && nodeID != l.worker.nodeID && l.replica.descriptor.HasVoter(nodeID) && l.getFollower(nodeID).IsApplyOverdue()
 }

@@ -59,6 +59,8 @@ type worker struct {
 	replicaStore *ReplicaStore
 	store        *storage.Store
 	view         liveness.View
+	// viewHasFullDisk is set if that holds for any node of view.
+	viewHasFullDisk bool
 
 	replicasByID map[uint64]*replica
 	replicas     indexset.Set[*replica]
@@ -226,7 +228,7 @@ func (w *worker) handlePeerMessage(fromNodeID uint64, message *peerpb.PeerMessag
 // setView wakes the replicas that share a partition with a peer whose state changed.
 func (w *worker) setView(view liveness.View) {
 	previous := w.view
-	w.view = view
+	w.view, w.viewHasFullDisk = view, slices.ContainsFunc(slices.Collect(maps.Values(view)), liveness.Peer.IsDiskFull)
 	w.switches.SetView(view)
 	for _, nodeID := range slices.Sorted(maps.Keys(view)) {
 		if previous[nodeID].IsHealthy() && !view[nodeID].IsHealthy() {

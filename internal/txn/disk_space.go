@@ -37,7 +37,7 @@ type DiskShortage struct {
 // has delayed them.
 func (m *Manager) refuseIfDiskFull(c *transaction, mutations []*api.Mutation) (isRefused bool) {
 	refusal := m.disk.checkDiskSpace(c.writes.List(), mutations)
-	if refusal == nil && c.call != nil && c.writes.GetBytes()+len(mutations) > 0 && m.disk.hasDeleteBacklog() && hasOnlyDeletes(c.writes.List(), mutations) {
+	if refusal == nil && c.call != nil && c.writes.GetBytes()+len(mutations) > 0 && hasOnlyDeletes(c.writes.List(), mutations) && m.disk.hasDeleteBacklog() {
 		m.delayDeletes(c)
 		return true
 	}
