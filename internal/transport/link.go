@@ -55,7 +55,7 @@ type link struct {
 	needsPadding bool
 	// isRunning is set while a goroutine executes run.
 	isRunning bool
-	// isUsed is set by Send, and cleared by each idle check.
+	// isUsed is set by useConnection, and cleared by each idle check.
 	isUsed bool
 	// isSilent is set from a timeout until the address changes or answers.
 	isSilent bool
@@ -66,7 +66,17 @@ func (l *link) Send(message proto.Message) {
 	if reply := message.(*peerpb.PeerMessage).GetOwnRecoveryReply(); reply != nil {
 		l.network.options.Epochs.ExportProcesses(reply)
 	}
+	if err := l.useConnection().Enqueue(message); err != nil {
+		if _, isTooLarge := errors.AsType[*FrameSizeError](err); isTooLarge {
+			l.network.options.Logger.Error("dropped peer message", "peer", l.nodeID, "error", err)
+		}
+	}
+}
+
+// useConnection returns the connection for the next message, which Flush dials if it is new.
+func (l *link) useConnection() *Conn {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.conn == nil {
 		l.conn = &Conn{maxSendBytes: api.MaxPeerMessageBytes}
 		l.needsPadding = l.class == env.ClassControl && l.isSilent
@@ -75,14 +85,8 @@ func (l *link) Send(message proto.Message) {
 		l.needsPadding = false
 		_ = l.conn.Enqueue(paddingMessage) // It fails only if the connection has ended.
 	}
-	conn := l.conn
 	l.isUsed = true
-	l.mutex.Unlock()
-	if err := conn.Enqueue(message); err != nil {
-		if _, isTooLarge := errors.AsType[*FrameSizeError](err); isTooLarge {
-			l.network.options.Logger.Error("dropped peer message", "peer", l.nodeID, "error", err)
-		}
-	}
+	return l.conn
 }
 
 // Flush implements env.Sender.

@@ -22,8 +22,12 @@ func (n *Network) GetReplySender(nodeID uint64) env.Sender { return replySender{
 
 // Send implements env.Sender.
 func (s replySender) Send(message proto.Message) {
+	own := &s.peer.links[env.ClassData]
 	if conn := s.peer.replyConn.Load(); conn == nil || conn.Enqueue(message) != nil {
-		s.peer.links[env.ClassData].Send(message)
+		own.Send(message)
+	} else {
+		// A follower that takes over would otherwise wait for a dial.
+		own.useConnection()
 	}
 }
 

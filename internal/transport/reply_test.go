@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,4 +117,16 @@ func TestReplyNeedsCertificateOfNode(t *testing.T) {
 	follower.sendReply(1, 3)
 	require.Error(t, receiveValue(t, follower.serveErrors))
 	require.Empty(t, leader.messages)
+}
+
+func TestRepliesKeepOwnConnectionOpen(t *testing.T) {
+	leader, follower := startNode(t, 1, 1, NetworkOptions{}), startNode(t, 2, 1, NetworkOptions{})
+	connectForReplies(t, leader, follower)
+	follower.sendReply(1, 3)
+	l := &follower.getPeer(1).links[env.ClassData]
+	require.Eventually(t, func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return l.remote == leader.options.Local && l.isUsed
+	}, testTimeout, time.Millisecond, "the follower has no data connection")
 }
