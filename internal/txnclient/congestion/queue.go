@@ -12,9 +12,9 @@ const (
 	maxFreshWait = 500 * time.Millisecond
 	// lastingFactor times a call's fresh wait is the age of the queue from which an excess is lasting for it.
 	lastingFactor = 4
-	// shortQueueLength is the number of fresh calls that wait in a lasting excess. Each is a goroutine, and
-	// more of them would take the processors from the started transactions.
-	shortQueueLength = 512
+	// In a lasting excess, a queue of longQueueLength calls takes only shortQueueLength fresh ones. Each
+	// is a goroutine, and more of them would take the processors from the started transactions.
+	longQueueLength, shortQueueLength = 1 << 14, 512
 	// maxQueueLength exceeds the 60,000 transactions that a node may have open.
 	maxQueueLength = 1 << 16
 )
@@ -42,7 +42,7 @@ type waitQueue struct {
 func (q *waitQueue) isFull(now, maxWait time.Duration) bool {
 	length, freshWait := q.length.Load(), getFreshWait(maxWait)
 	isLasting := now-time.Duration(q.oldestTime.Load()) > lastingFactor*freshWait
-	return length >= maxQueueLength || length > shortQueueLength && isLasting && now-time.Duration(q.shortQueueTime.Load()) < freshWait
+	return length >= maxQueueLength || length >= longQueueLength && isLasting && now-time.Duration(q.shortQueueTime.Load()) < freshWait
 }
 
 func (q *waitQueue) pushWaiter(entry *waiter) {
