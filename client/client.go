@@ -52,11 +52,12 @@ type Config struct {
 
 // Client is a connection to a cluster.
 type Client struct {
-	config   Config
-	platform platform.Platform
-	router   *router.Router
-	counters counters
-	order    commitOrder
+	config        Config
+	platform      platform.Platform
+	router        *router.Router
+	counters      counters
+	order         commitOrder
+	commitLatency commitLatency
 
 	// cluster serves the background tasks, which stopBackground ends.
 	cluster            txnclient.Cluster
@@ -141,13 +142,16 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 	txn := c.Begin(options...)
 	txn.rerunState = c.newRerunState(ctx, nil)
 	var refusals refusalBackoff
-	clockOffset, startTime := c.router.GetClockOffset(), c.platform.GetMonotonicTime()
+	clockOffset, startTime := c.router.GetClockOffset(), txn.beginTime
 	for attemptCount := 1; ; attemptCount++ {
 		err := txn.runAttempt(ctx, body)
 		if err == nil {
 			return nil
 		}
 		if !IsRetryable(txn.err) || errors.Is(txn.err, ErrDiskFull) || isQueueRefusal(txn.err) {
+			return err
+		}
+		if late, isLate := errors.AsType[*lateCommitError](txn.err); isLate && c.platform.GetMonotonicTime()+late.margin > txn.rerunDeadline {
 			return err
 		}
 		delay := c.router.GetBackoff(attemptCount)
@@ -172,7 +176,7 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 			// The age of the earlier attempts is from a wrong clock.
 			clockOffset, previous.priority = offset, txn.priority-int64(c.platform.GetMonotonicTime()-startTime)
 		}
-		txn.priority, txn.rerunState = previous.priority, c.newRerunState(ctx, previous.err)
+		txn.priority, txn.firstBeginTime, txn.rerunState = previous.priority, startTime, c.newRerunState(ctx, previous.err)
 	}
 }
 

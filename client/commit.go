@@ -47,6 +47,7 @@ type commitState struct {
 // refuses to prepare for that reason. If ctx ends after the commit was sent, it
 // returns an *OutcomeUnknownError. After any other error the transaction has no effects,
 // except that a second Commit of a committed transaction returns ErrCommitted.
+// If ctx would probably end before the answer, it aborts with context.DeadlineExceeded instead.
 func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 	if err := t.Apply(ctx, operations...); err != nil {
 		return err

@@ -77,6 +77,9 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 	}
 	recipients := t.participants
 	if t.isCommitting {
+		if err := t.checkCommitTime(ctx); err != nil {
+			return err
+		}
 		t.assignCommitParticipants(t.participants)
 		recipients = t.deferUnfixedParticipants()
 	}
@@ -245,7 +248,10 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 	statement := p.call.Request.GetStatement()
 	p.needsAbortRecord = p.needsAbortRecord || p.isOpeningContext() && p.call.MayHaveExecutedOtherCopy()
 	if nodeID, sendTime := p.call.GetLastCopy(); p.call.Response != nil && !p.call.IsResent() {
-		t.client.window.RecordResponse(nodeID, p.span.Id, t.client.platform.GetMonotonicTime()-sendTime)
+		now := t.client.platform.GetMonotonicTime()
+		if t.client.window.RecordResponse(nodeID, p.span.Id, now-sendTime); statement == nil {
+			t.client.commitLatency.recordCommit(now-sendTime, now)
+		}
 	}
 	var err error
 	code := router.GetErrorCode(p.call.Err)

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/handoffdb/handoffdb/api"
+)
+
+// commitLatencyPeriod is how long a commit's latency counts as recent.
+const commitLatencyPeriod = time.Second
+
+// lateCommitError is the cause of an abort in place of a commit that would probably have ended with an unknown outcome.
+type lateCommitError struct{ remaining, margin time.Duration }
+
+func (e *lateCommitError) Error() string {
+	return fmt.Sprintf("%v remain until the deadline, expected at least %v for the commit", e.remaining, e.margin)
+}
+
+func (e *lateCommitError) Unwrap() error { return context.DeadlineExceeded }
+
+// commitLatency holds the slowest recent commit of a client. It is a hint, so its fields need not change together.
+type commitLatency struct{ duration, expiryTime atomic.Int64 }
+
+func (l *commitLatency) getSlowest(now time.Duration) time.Duration {
+	if int64(now) >= l.expiryTime.Load() {
+		return 0
+	}
+	return time.Duration(l.duration.Load())
+}
+
+// recordCommit rarely writes. A commit of half the latency renews the slowest, so a lasting load has no gaps.
+func (l *commitLatency) recordCommit(duration, now time.Duration) {
+	isAging := time.Duration(l.expiryTime.Load())-now < commitLatencyPeriod/2
+	if slowest := l.getSlowest(now); duration > slowest || isAging && duration > slowest/2 {
+		l.duration.Store(int64(duration))
+		l.expiryTime.Store(int64(now + commitLatencyPeriod))
+	}
+}
+
+// checkCommitTime refuses to send a commit with less time left than twice the slowest recent one. That margin
+// is at most what a leader leaves after a lock wait, so only a transaction that has used up its time is affected.
+func (t *Txn) checkCommitTime(ctx context.Context) error {
+	remaining, hasDeadline := t.client.platform.GetRemainingTime(ctx)
+	if !hasDeadline || remaining >= api.MaxDeadlineMargin || !t.hasWrites || t.isDetached() {
+		return nil
+	}
+	now := t.client.platform.GetMonotonicTime()
+	timeout := now + remaining - t.firstBeginTime
+	if margin := min(2*t.client.commitLatency.getSlowest(now), timeout-api.GetLockWaitTimeout(timeout)); remaining < margin {
+		return &AbortedError{t.id, &lateCommitError{remaining, margin}}
+	}
+	return nil
+}
