@@ -889,8 +889,10 @@ type ChangePage struct {
 	// All changes of the keys from the query's position up to next_position, in the encoding of package changes.
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// Set if resolved or truncated. If expired, the lowest position that the partition can serve.
-	NextPosition  *ChangePosition `protobuf:"bytes,3,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
-	ParentId      uint64          `protobuf:"varint,4,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	NextPosition *ChangePosition `protobuf:"bytes,3,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	ParentId     uint64          `protobuf:"varint,4,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	// Spans the partition's gaps in which the reader may have received commits that the partition has lost.
+	Gap           *ClockGap `protobuf:"bytes,5,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,67 @@ func (x *ChangePage) GetParentId() uint64 {
 	return 0
 }
 
+func (x *ChangePage) GetGap() *ClockGap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+// The timestamps in (start, end), which a new leader has skipped. If the replicas have returned to copies of
+// their volumes, the lost commits have these timestamps. Needs format version 5.
+type ClockGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockGap) Reset() {
+	*x = ClockGap{}
+	mi := &file_feed_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockGap) ProtoMessage() {}
+
+func (x *ClockGap) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockGap.ProtoReflect.Descriptor instead.
+func (*ClockGap) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClockGap) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *ClockGap) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
@@ -1009,13 +1072,17 @@ const file_feed_proto_rawDesc = "" +
 	"\x05pages\x18\x01 \x03(\v2\x15.handoffdb.ChangePageR\x05pages\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x02 \x01(\rR\tloopCount\x12\x1b\n" +
-	"\tmax_clock\x18\x03 \x01(\x03R\bmaxClock\"\xb8\x01\n" +
+	"\tmax_clock\x18\x03 \x01(\x03R\bmaxClock\"\xdf\x01\n" +
 	"\n" +
 	"ChangePage\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.handoffdb.ChangePageStatusR\x06status\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12>\n" +
 	"\rnext_position\x18\x03 \x01(\v2\x19.handoffdb.ChangePositionR\fnextPosition\x12\x1b\n" +
-	"\tparent_id\x18\x04 \x01(\x04R\bparentId*T\n" +
+	"\tparent_id\x18\x04 \x01(\x04R\bparentId\x12%\n" +
+	"\x03gap\x18\x05 \x01(\v2\x13.handoffdb.ClockGapR\x03gap\"2\n" +
+	"\bClockGap\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end*T\n" +
 	"\tFeedState\x12\x17\n" +
 	"\x13FEED_STATE_CREATING\x10\x00\x12\x15\n" +
 	"\x11FEED_STATE_ACTIVE\x10\x01\x12\x17\n" +
@@ -1044,7 +1111,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_feed_proto_goTypes = []any{
 	(FeedState)(0),         // 0: handoffdb.FeedState
 	(ChangePageStatus)(0),  // 1: handoffdb.ChangePageStatus
@@ -1059,6 +1126,7 @@ var file_feed_proto_goTypes = []any{
 	(*ChangeQuery)(nil),    // 10: handoffdb.ChangeQuery
 	(*ChangePages)(nil),    // 11: handoffdb.ChangePages
 	(*ChangePage)(nil),     // 12: handoffdb.ChangePage
+	(*ClockGap)(nil),       // 13: handoffdb.ClockGap
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: handoffdb.Feed.state:type_name -> handoffdb.FeedState
@@ -1071,11 +1139,12 @@ var file_feed_proto_depIdxs = []int32{
 	12, // 7: handoffdb.ChangePages.pages:type_name -> handoffdb.ChangePage
 	1,  // 8: handoffdb.ChangePage.status:type_name -> handoffdb.ChangePageStatus
 	8,  // 9: handoffdb.ChangePage.next_position:type_name -> handoffdb.ChangePosition
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 10: handoffdb.ChangePage.gap:type_name -> handoffdb.ClockGap
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1095,7 +1164,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -148,6 +148,11 @@ func (r *Reader) handleCall(ctx context.Context, batch *router.Batch, call *rout
 			continue
 		}
 		r.Router.ConfirmLeader(g.routes[index], call.GetNodeID())
+		if page.Gap != nil && r.HandleGap != nil {
+			if err := r.HandleGap(page.Gap); err != nil {
+				return err
+			}
+		}
 		if err := s.addPage(page); err != nil {
 			return err
 		}

@@ -90,7 +90,7 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 	case *api.BackupTaskSpec_Prune:
 		return destination.DeleteGenerationsBefore(ctx, kind.Prune)
 	case *api.BackupTaskSpec_CheckHistory:
-		return archiver.ExecuteHistoryCheck(ctx, connections.Cluster, destination, kind.CheckHistory)
+		return archiver.ExecuteHistoryCheck(ctx, connections.Cluster, destination, kind.CheckHistory, spec.ChecksGaps)
 	}
 	return errors.New("task has no known kind")
 }

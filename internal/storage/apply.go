@@ -103,6 +103,8 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.Changes.ApplyCatalog(body.SyncFeeds.Catalog)
 	case *logpb.Command_TrimChanges:
 		p.Changes.ApplyTrim(body.TrimChanges)
+	case *logpb.Command_ClockGap:
+		p.Changes.AddGap(body.ClockGap)
 	case *logpb.Command_SnapshotCatalog:
 		p.State.SnapshotCatalog = body.SnapshotCatalog
 	case *logpb.Command_SyncSnapshots:

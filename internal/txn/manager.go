@@ -132,6 +132,7 @@ func (m *Manager) initialize(partition *storage.Partition, locks *lock.Table[*tr
 // a prefix of them.
 func (m *Manager) Start(replica Replica, handoff [][]byte) {
 	m.startServices(replica)
+	m.feeds.RecordClockGap(len(handoff) > 0)
 	for _, chunk := range handoff[m.importedCount:] {
 		m.ImportChunk(chunk)
 	}

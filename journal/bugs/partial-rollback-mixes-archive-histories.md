@@ -1,4 +1,4 @@
-# Open: a rollback of only some partitions mixes an archive's histories
+# A rollback of only some partitions mixes an archive's histories
 
 **Found by** reading the [history check](../archive-destination-is-truth.md), and then reproduced on six real processes.
 
@@ -6,10 +6,27 @@
 
 **Cause.** The history check runs when a coordinator starts, and compares only what lies above the stored progress. Here the coordinator stays, and the lost commits lie below that progress. A reader's position is only a timestamp, so the partition serves it from its new history. By the same cause, snapshots of different instants go unnoticed if no lost commit lies above the progress; that variant was not run.
 
-**Attempt.** Each log task first compared all digests of its shard since the start of the generation. With the nodes down for 6 s, it found the rollback and took a new base copy, 2 of 2 times. With a prompt restart it missed it, 3 of 3 times: no task stalls for long enough to be started again. It would also read up to 6 hours of changes at every move of a task, against a promised lag of 10 s, and would take the feed's expiry for a gap. It was discarded.
+**Failed attempt.** Each log task first compared all digests of its shard since the start of the generation. With the nodes down for 6 s, it found the rollback and took a new base copy, 2 of 2 times. With a prompt restart it missed it, 3 of 3 times: no task stalls for long enough to be started again. It would also read up to 6 hours of changes at every move of a task, against a promised lag of 10 s, and would take the feed's expiry for a gap. It was discarded.
 
-**What stands in the way.** The nodes cannot tell such a volume from a restart, and the archive cannot tell how far back to compare. The reader must learn both from the partition, before it delivers a change of the new history. Terms do not show it, since both histories use the same ones.
+**Fix.** The nodes cannot tell such a volume from a restart, and terms do not show it, since both histories use the same ones. But all lost commits have timestamps between the partition's clock and the wall time at which its next leader starts. That leader logs this *gap* as its first proposal, and a page of changes reports it in two cases:
 
-**Fix to try.** The change log records the partition's clock at the start of each term, and the first clock after it. A query with a position between the two is answered with the first, and the log task then compares its digests from there, which are a few seconds' after an ordinary failover. That changes the replicated state and the feed protocol, so it needs a format version, a bound on that list under constant switches, and a planted bug in the simulator. There was no time for those.
+| The reader's position | Reported | Why |
+|---|---|---|
+| Inside the gap | Always | It may have archived lost commits of this partition. After an ordinary failover, only a task that has moved starts there |
+| Before the gap | If the leader's process started after the gap began | Another shard may have archived the other half of a lost payment |
 
-**Test.** `TestKnownIssueArchiveMixesHistoriesAfterRollbackOfOnePartition` in `e2e` expects the mixed rows.
+The log task then discards its unwritten changes and ends. The coordinator runs one history check for all such tasks, which compares each shard from the start of its own gaps. A base task copies its shard again if a piece has a timestamp inside a gap, since the log may never have read that piece's lost commits.
+
+| Option | Why not |
+|---|---|
+| The gap ends at the first clock after the term's start, without an entry | The outcome of a prepared transaction, or a late snapshot read, would end it at a lost timestamp |
+| A gap for every term | Constant switches would fill any bounded list. A planned switch has one only if its process is newer than the clock |
+| The reader checks that its last change still exists | A moved task would need that change for each partition in the stored progress |
+| Each task checks by itself | It must check all shards, which is quadratic after a restart of the cluster |
+| All shards are compared from the earliest gap | After a long outage of one partition, the others may have trimmed those changes |
+
+**Cost.** One entry per failover of a partition with a feed, and up to 32 gaps in its state, of which the oldest absorbs the next. A log task that meets a gap waits for a check that needs all partitions. The payment path is unchanged.
+
+**Not covered.** Gaps need format version 5. While a partition's clock is ahead of the wall time, both histories use the same timestamps, so there is no gap. A reader before the gap is not stopped if the new leader was cut off, and kept running, while the other replicas were rolled back.
+
+**Tests.** `TestArchiveHasOneHistoryAfterRollbackOfOnePartition` in `e2e` had expected the mixed rows before the fix. `TestClockGapSeeds` checks both positions after further leader changes, and has three planted bugs. The new copy of a shard, and a gap before the start of a generation, have no test.

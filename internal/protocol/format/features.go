@@ -5,6 +5,9 @@ package format
 // ChangeFeeds adds the catalog of feeds, change logs and their log entries.
 const ChangeFeeds Feature = 4
 
+// ClockGaps adds the log entry with which a new leader records an api.ClockGap.
+const ClockGaps Feature = 5
+
 // ClusterIdentity is absent only while a cluster with data of version 1 awaits its activation.
 const ClusterIdentity Feature = 2
 

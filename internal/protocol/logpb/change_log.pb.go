@@ -39,7 +39,9 @@ type ChangeLogState struct {
 	ParentId        uint64 `protobuf:"varint,6,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
 	ParentTimestamp int64  `protobuf:"varint,7,opt,name=parent_timestamp,json=parentTimestamp,proto3" json:"parent_timestamp,omitempty"`
 	// The partition's own splits above trimmed_timestamp, oldest first.
-	Splits        []*ChangeLogSplit `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
+	Splits []*ChangeLogSplit `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
+	// Oldest first. Needs format version 5.
+	Gaps          []*api.ClockGap `protobuf:"bytes,9,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *ChangeLogState) GetParentTimestamp() int64 {
 func (x *ChangeLogState) GetSplits() []*ChangeLogSplit {
 	if x != nil {
 		return x.Splits
+	}
+	return nil
+}
+
+func (x *ChangeLogState) GetGaps() []*api.ClockGap {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -319,7 +328,7 @@ var File_logpb_change_log_proto protoreflect.FileDescriptor
 const file_logpb_change_log_proto_rawDesc = "" +
 	"\n" +
 	"\x16logpb/change_log.proto\x12\thandoffdb\x1a\n" +
-	"feed.proto\"\xef\x02\n" +
+	"feed.proto\"\x98\x03\n" +
 	"\x0eChangeLogState\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x121\n" +
 	"\x05feeds\x18\x02 \x03(\v2\x1b.handoffdb.FeedRegistrationR\x05feeds\x12#\n" +
@@ -328,7 +337,8 @@ const file_logpb_change_log_proto_rawDesc = "" +
 	"\bsegments\x18\x05 \x03(\v2\x18.handoffdb.ChangeSegmentR\bsegments\x12\x1b\n" +
 	"\tparent_id\x18\x06 \x01(\x04R\bparentId\x12)\n" +
 	"\x10parent_timestamp\x18\a \x01(\x03R\x0fparentTimestamp\x121\n" +
-	"\x06splits\x18\b \x03(\v2\x19.handoffdb.ChangeLogSplitR\x06splits\"\xc1\x01\n" +
+	"\x06splits\x18\b \x03(\v2\x19.handoffdb.ChangeLogSplitR\x06splits\x12'\n" +
+	"\x04gaps\x18\t \x03(\v2\x13.handoffdb.ClockGapR\x04gaps\"\xc1\x01\n" +
 	"\x10FeedRegistration\x12#\n" +
 	"\x04feed\x18\x01 \x01(\v2\x0f.handoffdb.FeedR\x04feed\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x03R\x0estartTimestamp\x12:\n" +
@@ -364,20 +374,22 @@ var file_logpb_change_log_proto_goTypes = []any{
 	(*FeedRegistration)(nil),  // 1: handoffdb.FeedRegistration
 	(*ChangeSegment)(nil),     // 2: handoffdb.ChangeSegment
 	(*ChangeLogSplit)(nil),    // 3: handoffdb.ChangeLogSplit
-	(*api.Feed)(nil),          // 4: handoffdb.Feed
-	(api.ChangePageStatus)(0), // 5: handoffdb.ChangePageStatus
+	(*api.ClockGap)(nil),      // 4: handoffdb.ClockGap
+	(*api.Feed)(nil),          // 5: handoffdb.Feed
+	(api.ChangePageStatus)(0), // 6: handoffdb.ChangePageStatus
 }
 var file_logpb_change_log_proto_depIdxs = []int32{
 	1, // 0: handoffdb.ChangeLogState.feeds:type_name -> handoffdb.FeedRegistration
 	2, // 1: handoffdb.ChangeLogState.segments:type_name -> handoffdb.ChangeSegment
 	3, // 2: handoffdb.ChangeLogState.splits:type_name -> handoffdb.ChangeLogSplit
-	4, // 3: handoffdb.FeedRegistration.feed:type_name -> handoffdb.Feed
-	5, // 4: handoffdb.FeedRegistration.end_status:type_name -> handoffdb.ChangePageStatus
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 3: handoffdb.ChangeLogState.gaps:type_name -> handoffdb.ClockGap
+	5, // 4: handoffdb.FeedRegistration.feed:type_name -> handoffdb.Feed
+	6, // 5: handoffdb.FeedRegistration.end_status:type_name -> handoffdb.ChangePageStatus
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_logpb_change_log_proto_init() }

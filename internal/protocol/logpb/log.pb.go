@@ -105,6 +105,7 @@ type Command struct {
 	//	*Command_FeedCatalog
 	//	*Command_SyncFeeds
 	//	*Command_TrimChanges
+	//	*Command_ClockGap
 	//	*Command_CheckId
 	//	*Command_SnapshotCatalog
 	//	*Command_SyncSnapshots
@@ -367,6 +368,15 @@ func (x *Command) GetTrimChanges() int64 {
 	return 0
 }
 
+func (x *Command) GetClockGap() *api.ClockGap {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ClockGap); ok {
+			return x.ClockGap
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCheckId() uint64 {
 	if x != nil {
 		if x, ok := x.Body.(*Command_CheckId); ok {
@@ -518,6 +528,11 @@ type Command_TrimChanges struct {
 	TrimChanges int64 `protobuf:"varint,512,opt,name=trim_changes,json=trimChanges,proto3,oneof"`
 }
 
+type Command_ClockGap struct {
+	// Advances the clock to its end, and adds it to ChangeLogState.gaps. Needs format version 5.
+	ClockGap *api.ClockGap `protobuf:"bytes,513,opt,name=clock_gap,json=clockGap,proto3,oneof"`
+}
+
 type Command_CheckId struct {
 	// Changes nothing; see LogCheck. Needs format version 4.
 	CheckId uint64 `protobuf:"fixed64,650,opt,name=check_id,json=checkId,proto3,oneof"`
@@ -584,6 +599,8 @@ func (*Command_FeedCatalog) isCommand_Body() {}
 func (*Command_SyncFeeds) isCommand_Body() {}
 
 func (*Command_TrimChanges) isCommand_Body() {}
+
+func (*Command_ClockGap) isCommand_Body() {}
 
 func (*Command_CheckId) isCommand_Body() {}
 
@@ -2476,7 +2493,7 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\n" +
-	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xb1\v\n" +
+	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xe6\v\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2505,7 +2522,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogH\x00R\vfeedCatalog\x126\n" +
 	"\n" +
 	"sync_feeds\x18\xff\x03 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12$\n" +
-	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChanges\x12\x1c\n" +
+	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChanges\x123\n" +
+	"\tclock_gap\x18\x81\x04 \x01(\v2\x13.handoffdb.ClockGapH\x00R\bclockGap\x12\x1c\n" +
 	"\bcheck_id\x18\x8a\x05 \x01(\x06H\x00R\acheckId\x12H\n" +
 	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\x0fsnapshotCatalog\x12D\n" +
 	"\x0esync_snapshots\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\rsyncSnapshots\x12'\n" +
@@ -2737,15 +2755,16 @@ var file_logpb_log_proto_goTypes = []any{
 	(*api.CutRecord)(nil),         // 29: handoffdb.CutRecord
 	(*api.FeedCatalog)(nil),       // 30: handoffdb.FeedCatalog
 	(*api.SyncFeeds)(nil),         // 31: handoffdb.SyncFeeds
-	(*api.SnapshotCatalog)(nil),   // 32: handoffdb.SnapshotCatalog
-	(*api.Mutation)(nil),          // 33: handoffdb.Mutation
-	(*api.TransactionHeader)(nil), // 34: handoffdb.TransactionHeader
-	(api.AbortCause)(0),           // 35: handoffdb.AbortCause
-	(*api.RangeRead)(nil),         // 36: handoffdb.RangeRead
-	(*api.Value)(nil),             // 37: handoffdb.Value
-	(*api.Descriptor)(nil),        // 38: handoffdb.Descriptor
-	(*ChangeLogState)(nil),        // 39: handoffdb.ChangeLogState
-	(*api.ReplicaProgress)(nil),   // 40: handoffdb.ReplicaProgress
+	(*api.ClockGap)(nil),          // 32: handoffdb.ClockGap
+	(*api.SnapshotCatalog)(nil),   // 33: handoffdb.SnapshotCatalog
+	(*api.Mutation)(nil),          // 34: handoffdb.Mutation
+	(*api.TransactionHeader)(nil), // 35: handoffdb.TransactionHeader
+	(api.AbortCause)(0),           // 36: handoffdb.AbortCause
+	(*api.RangeRead)(nil),         // 37: handoffdb.RangeRead
+	(*api.Value)(nil),             // 38: handoffdb.Value
+	(*api.Descriptor)(nil),        // 39: handoffdb.Descriptor
+	(*ChangeLogState)(nil),        // 40: handoffdb.ChangeLogState
+	(*api.ReplicaProgress)(nil),   // 41: handoffdb.ReplicaProgress
 }
 var file_logpb_log_proto_depIdxs = []int32{
 	3,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
@@ -2766,44 +2785,45 @@ var file_logpb_log_proto_depIdxs = []int32{
 	15, // 15: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
 	30, // 16: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
 	31, // 17: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
-	32, // 18: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	32, // 19: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
-	33, // 20: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	2,  // 21: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	34, // 22: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	33, // 23: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	2,  // 24: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	35, // 25: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	0,  // 26: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
-	36, // 27: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
-	4,  // 28: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	7,  // 29: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	6,  // 30: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	7,  // 31: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
-	24, // 32: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	37, // 33: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	26, // 34: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	26, // 35: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	38, // 36: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	12, // 37: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
-	14, // 38: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	11, // 39: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	28, // 40: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	19, // 41: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	19, // 42: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	18, // 43: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	30, // 44: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
-	39, // 45: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
-	32, // 46: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	32, // 47: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
-	20, // 48: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	40, // 49: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	21, // 50: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	32, // 18: handoffdb.Command.clock_gap:type_name -> handoffdb.ClockGap
+	33, // 19: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	33, // 20: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
+	34, // 21: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	2,  // 22: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	35, // 23: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	34, // 24: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	2,  // 25: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	36, // 26: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	0,  // 27: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
+	37, // 28: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
+	4,  // 29: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	7,  // 30: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	6,  // 31: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	7,  // 32: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
+	24, // 33: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	38, // 34: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	26, // 35: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	26, // 36: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	39, // 37: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	12, // 38: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
+	14, // 39: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	11, // 40: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	28, // 41: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	19, // 42: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	19, // 43: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	18, // 44: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	30, // 45: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
+	40, // 46: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
+	33, // 47: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	33, // 48: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
+	20, // 49: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	41, // 50: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	21, // 51: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_logpb_log_proto_init() }
@@ -2837,6 +2857,7 @@ func file_logpb_log_proto_init() {
 		(*Command_FeedCatalog)(nil),
 		(*Command_SyncFeeds)(nil),
 		(*Command_TrimChanges)(nil),
+		(*Command_ClockGap)(nil),
 		(*Command_CheckId)(nil),
 		(*Command_SnapshotCatalog)(nil),
 		(*Command_SyncSnapshots)(nil),

@@ -28,4 +28,9 @@
 //
 // A read that would miss a change gets a status instead: after a trim, and after an unsafe recovery or a
 // restore, which end the partition's feeds for good.
+//
+// # Rollbacks
+//
+// Replicas cannot tell copies of their volumes from a restart. Each new leader therefore records the timestamps that
+// it skips, as an api.ClockGap. A reader that has received a commit in a gap has read a lost history.
 package changelog

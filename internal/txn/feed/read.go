@@ -134,6 +134,7 @@ func (s *Service) listCommittedIntents(request *api.ReadChanges) map[int][]chang
 // openRead returns a function that must be called once, on any goroutine.
 func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Response) {
 	result, reads := &api.ChangePages{LoopCount: uint32(s.Registry.LoopCount)}, make([]*changelog.Read, len(request.Queries))
+	gaps := make([]*api.ClockGap, len(request.Queries))
 	intentsByIndex := s.listCommittedIntents(request)
 	for index, query := range request.Queries {
 		if queried := s.Registry.findServing(query.PartitionId); queried == s || queried != nil && queried.leader.Partition.Changes.HasFeed(request.FeedId) {
@@ -143,18 +144,20 @@ func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Resp
 				timestamp = min(timestamp, partition.GetResolvedTimestamp())
 			}
 			reads[index] = partition.Changes.OpenRead(request.FeedId, query, timestamp, intentsByIndex[index])
+			gaps[index] = partition.Changes.FindGap(query.Position.GetTimestamp(), s.getProcessStartBound())
 			result.MaxClock = max(result.MaxClock, partition.State.Clock)
 		}
 	}
 	source := s.leader.Partition.NewEngineSnapshot()
 	return func() *api.Response {
 		defer source.Close()
-		for _, read := range reads {
+		for index, read := range reads {
 			if read == nil {
 				result.Pages = append(result.Pages, &api.ChangePage{Status: api.ChangePageStatus_CHANGE_PAGE_STATUS_NOT_LEADER})
 			} else {
 				result.Pages = append(result.Pages, read.ReadPage(source))
 			}
+			result.Pages[index].Gap = gaps[index]
 		}
 		return &api.Response{ChangePages: result}
 	}

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/feedclient"
 )
 
 const (
@@ -58,7 +60,10 @@ func (c *BaseCopier) ExecuteTask(ctx context.Context, task *api.ArchiveBaseTask,
 		}
 		base.Pieces, base.NextKey, base.IsComplete = append(base.Pieces, piece), end, string(end) == string(bounds.End)
 		if base.IsComplete {
-			if err := c.writeManifest(ctx, task, base); err != nil {
+			switch err := c.writeManifest(ctx, task, base); {
+			case errors.Is(err, errDiverged):
+				base.Pieces, base.NextKey, base.IsComplete = nil, bounds.Start, false
+			case err != nil:
 				return err
 			}
 		}
@@ -73,12 +78,32 @@ func (c *BaseCopier) writeManifest(ctx context.Context, task *api.ArchiveBaseTas
 		if hasReached, err := c.Destination.HasLogReached(ctx, task.Generation, task.Shard, archive.GetBaseTimestamp(base)); err != nil {
 			return err
 		} else if hasReached {
+			if err := c.checkPieces(ctx, task, base.Pieces); err != nil {
+				return err
+			}
 			return c.Destination.WriteManifest(ctx, task.Shard, base)
 		}
 		if err := c.Cluster.GetRouter().Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}
+}
+
+// checkPieces returns errDiverged for a piece whose timestamp is in a gap. It may have lost commits that the log never read.
+func (c *BaseCopier) checkPieces(ctx context.Context, task *api.ArchiveBaseTask, pieces []*api.BasePiece) error {
+	for index, piece := range pieces {
+		config := newShardConfig(c.Cluster, task.Generation, task.Shard, piece.Timestamp, 0)
+		if config.Start = piece.Start; index+1 < len(pieces) {
+			config.End = pieces[index+1].Start
+		}
+		switch start, err := findGapStart(ctx, config); {
+		case start < piece.Timestamp:
+			return errDiverged
+		case err != nil && !errors.Is(err, feedclient.ErrExpired):
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.ArchiveBaseTask, start, end []byte) (*api.BasePiece, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,17 +13,19 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/feedclient"
 )
 
 // comparisonParallelism hides the latency of remote storage, since all shards wait for the check.
 const comparisonParallelism = 32
 
-// errDiverged follows a rollback of the metadata partition, or of all volumes.
+// errDiverged follows a rollback of the metadata partition, or of volumes.
 var errDiverged = errors.New("destination has a history that the cluster lacks")
 
 // ExecuteHistoryCheck returns a tasks.RefusalError unless all that the destination has above the stored progress
 // of a generation is also in the cluster's history. A log that continued otherwise would mix two histories.
-func ExecuteHistoryCheck(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, generationID int64) error {
+// With checksGaps, a shard's comparison begins at the earliest gap that contains its progress.
+func ExecuteHistoryCheck(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, generationID int64, checksGaps bool) error {
 	status, err := getStatusOfGeneration(ctx, cluster, generationID)
 	if err != nil {
 		return err
@@ -30,21 +33,45 @@ func ExecuteHistoryCheck(ctx context.Context, cluster *admin.Admin, destination 
 	if err := checkLastGeneration(ctx, cluster, destination, status.Record); err != nil {
 		return err
 	}
+	current := status.Record.Generation
+	starts := make([]int64, len(status.Shards))
+	err = checkShards(ctx, len(starts), func(ctx context.Context, shard uint32) (err error) {
+		if starts[shard] = status.Shards[shard].Timestamp; checksGaps {
+			if starts[shard], err = findGapStart(ctx, newShardConfig(cluster, current, shard, starts[shard], 0)); err != nil {
+				return err
+			}
+		}
+		return compareShard(ctx, cluster, destination, current, shard, starts[shard])
+	})
+	if err != nil {
+		return err
+	}
+	return checkPredecessor(ctx, cluster, destination, status, slices.Min(append(starts, current.StartTimestamp)))
+}
+
+// checkPredecessor compares the previous generation's log above start, since a restore reads that log to its end,
+// and the current base copy has its commits.
+func checkPredecessor(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, status *admin.BackupStatus, start int64) error {
 	current, predecessor := status.Record.Generation, status.Record.Predecessor
+	isContinued := predecessor.GetFeed().GetId() == current.Feed.Id
+	switch {
+	case start == current.StartTimestamp && (!isContinued || archive.HasStarted(current, status.Shards)):
+		// A generation that has started has passed this check.
+		return nil
+	case start < current.StartTimestamp && (!isContinued || start < predecessor.StartTimestamp || status.HasCurrentBase()):
+		// The digests may be deleted. Without a rollback, the progress would have passed the gap by now.
+		return tasks.NewRefusal(fmt.Errorf("%w: a partition has returned to %s, before the start of generation %d", errDiverged, archive.FormatTimestamp(start), current.Id))
+	}
+	return checkShards(ctx, len(predecessor.ShardStarts), func(ctx context.Context, shard uint32) error {
+		return compareShard(ctx, cluster, destination, predecessor, shard, start)
+	})
+}
+
+func checkShards(ctx context.Context, shardCount int, check func(ctx context.Context, shard uint32) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(comparisonParallelism)
-	for shard, progress := range status.Shards {
-		group.Go(func() error {
-			return compareShard(ctx, cluster, destination, current, uint32(shard), progress.Timestamp)
-		})
-	}
-	// A restore reads the predecessor's log to its end. A generation that has started has passed this check.
-	if predecessor.GetFeed().GetId() == current.Feed.Id && !archive.HasStarted(current, status.Shards) {
-		for shard := range uint32(len(predecessor.ShardStarts)) {
-			group.Go(func() error {
-				return compareShard(ctx, cluster, destination, predecessor, shard, current.StartTimestamp)
-			})
-		}
+	for shard := range uint32(shardCount) {
+		group.Go(func() error { return check(ctx, shard) })
 	}
 	return refuseIfFeedIsLost(group.Wait())
 }
@@ -77,7 +104,7 @@ func compareShard(ctx context.Context, cluster *admin.Admin, destination *archiv
 		return err
 	}
 	for _, stored := range digests {
-		reader, err := openShardReader(ctx, cluster, generation, shard, stored.After, stored.Until)
+		reader, err := feedclient.NewReader(ctx, newShardConfig(cluster, generation, shard, stored.After, stored.Until))
 		if err != nil {
 			return err
 		}

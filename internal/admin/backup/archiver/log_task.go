@@ -24,12 +24,23 @@ const (
 	feedBufferBytes = 16 << 20
 )
 
-// ExecuteLogTask returns a tasks.RefusalError once the feed has lost changes.
+var errUncheckedGap = errors.New("feed has a gap that no history check has covered")
+
+// ExecuteLogTask returns a tasks.RefusalError once the feed has lost changes. At a gap that no history check has
+// covered, it reports the gap and returns nil.
 func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, task *api.ArchiveLogTask, report tasks.ReportFunc) error {
 	if err := validateShard(task.Generation, task.Shard); err != nil {
 		return err
 	}
-	reader, err := openShardReader(ctx, cluster, task.Generation, task.Shard, task.Timestamp, math.MaxInt64)
+	config := newShardConfig(cluster, task.Generation, task.Shard, task.Timestamp, math.MaxInt64)
+	config.HandleGap = func(gap *api.ClockGap) error {
+		if gap.End <= task.CheckedTimestamp {
+			return nil
+		}
+		report(func(state *api.BackupTaskState) { state.Gap = gap })
+		return errUncheckedGap
+	}
+	reader, err := feedclient.NewReader(ctx, config)
 	for span := (&api.LogSpan{GenerationId: task.Generation.Id, Shard: task.Shard, After: task.Timestamp}); err == nil; span.After = span.Until {
 		var progress *api.ShardProgress
 		if progress, err = writeLogObject(ctx, reader, destination, span); err == nil {
@@ -39,15 +50,18 @@ func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *arch
 			})
 		}
 	}
+	if errors.Is(err, errUncheckedGap) {
+		return nil
+	}
 	return refuseIfFeedIsLost(err)
 }
 
-func openShardReader(ctx context.Context, cluster *admin.Admin, generation *api.ArchiveGeneration, shard uint32, after, until int64) (*feedclient.Reader, error) {
+func newShardConfig(cluster *admin.Admin, generation *api.ArchiveGeneration, shard uint32, after, until int64) feedclient.Config {
 	bounds := archive.GetShardBounds(generation, shard)
-	return feedclient.NewReader(ctx, feedclient.Config{
+	return feedclient.Config{
 		Platform: cluster.GetPlatform(), Router: cluster.GetRouter(), Feed: generation.Feed, Start: bounds.Start, End: bounds.End,
 		After: after, Until: until, BufferBytes: feedBufferBytes, PollInterval: feedPollInterval,
-	})
+	}
 }
 
 func refuseIfFeedIsLost(err error) error {

@@ -38,6 +38,7 @@ type supervisor struct {
 	localIndex  int
 	dispatcher  *tasks.Dispatcher
 	checkpoints *rate.Limiter
+	gaps        gapChecker
 	// ctx is that of the tasks.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -55,6 +56,7 @@ type supervisor struct {
 // startSupervisor asks only the local node for the members, since another may be silent.
 func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Logger, localID uint64, status *admin.BackupStatus) (s *supervisor, err error) {
 	s = &supervisor{cluster: cluster, logger: logger, record: status.Record, dispatcher: tasks.NewDispatcher(cluster, nodeTimeout)}
+	s.gaps.getTime, s.gaps.checkHistory = cluster.GetPlatform().GetWallTime, func() error { return s.checkHistory(true) }
 	s.checkpoints = rate.NewLimiter(maxCheckpointRate, maxCheckpointBurst)
 	routes, err := cluster.GetRouter().CallNode(ctx, localID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}}}, admin.NodeTimeout)
 	if err != nil {
@@ -83,8 +85,7 @@ func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Log
 // the writes to one name.
 func (s *supervisor) startTasks(shards []*api.ShardProgress) {
 	generation := s.record.Generation
-	// A result from before a rollback must not be reused, so the ID is unique.
-	if s.runLocalTask("history/"+rand.Text(), &api.BackupTaskSpec{Kind: &api.BackupTaskSpec_CheckHistory{CheckHistory: generation.Id}}) != nil {
+	if s.checkHistory(false) != nil {
 		return
 	}
 	if !archive.HasStarted(generation, shards) &&
@@ -98,6 +99,11 @@ func (s *supervisor) startTasks(shards []*api.ShardProgress) {
 			go s.runBaseTask(uint32(shard))
 		}
 	}
+}
+
+func (s *supervisor) checkHistory(checksGaps bool) error {
+	// A result from before a rollback must not be reused, so the ID is unique.
+	return s.runLocalTask("history/"+rand.Text(), &api.BackupTaskSpec{Kind: &api.BackupTaskSpec_CheckHistory{CheckHistory: s.record.Generation.Id}, ChecksGaps: checksGaps})
 }
 
 // runLocalTask prefers the local node.
@@ -169,10 +175,19 @@ func (s *supervisor) recordFailure(shard uint32, lastError *string, err error) {
 }
 
 func (s *supervisor) runLogTask(shard uint32) {
-	err := s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
+	for {
+		gap, err := s.runLogTaskUntilGap(shard)
+		if s.recordRefusal(err); err != nil || s.gaps.checkGap(gap) != nil {
+			return
+		}
+	}
+}
+
+func (s *supervisor) runLogTaskUntilGap(shard uint32) (gap *api.ClockGap, err error) {
+	err = s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
 		ID: fmt.Sprintf("log/%d/%d", s.record.Generation.Id, shard), Index: int(shard), StallTimeout: stallTimeout,
 		NewSpec: func() *api.BackupTaskSpec {
-			task := &api.ArchiveLogTask{Generation: s.record.Generation, Shard: shard}
+			task := &api.ArchiveLogTask{Generation: s.record.Generation, Shard: shard, CheckedTimestamp: s.gaps.checkedTimestamp.Load()}
 			s.updateShard(shard, func(progress *api.ShardProgress) { task.Timestamp = progress.Timestamp })
 			return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Log{Log: task}}
 		},
@@ -180,6 +195,7 @@ func (s *supervisor) runLogTask(shard uint32) {
 			s.updateShard(shard, func(*api.ShardProgress) { poll.MaxTimestamp = s.maxTimestamp })
 		},
 		HandleState: func(state *api.BackupTaskState) {
+			gap = state.Gap
 			s.updateShard(shard, func(progress *api.ShardProgress) {
 				s.maxTimestamp = max(s.maxTimestamp, state.Log.GetTimestamp())
 				if state.Log.GetTimestamp() >= progress.Timestamp {
@@ -189,7 +205,7 @@ func (s *supervisor) runLogTask(shard uint32) {
 		},
 		HandleFailure: s.newLogFailureHandler(shard),
 	})
-	s.recordRefusal(err)
+	return gap, err
 }
 
 func (s *supervisor) newLogFailureHandler(shard uint32) func(error) (shouldRetry bool) {

@@ -44,6 +44,7 @@ var plantedScenarios = []struct {
 	{"TestRangeSeeds", runRangeSeed, plantedRangeBugs},
 	{"TestWrongClockSeeds", runWrongClockSeed, plantedWallClockBugs},
 	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
+	{"TestClockGapSeeds", runClockGapSeed, plantedClockGapBugs},
 	{"TestNamedSnapshotSeeds", runNamedSnapshotSeed, plantedNamedSnapshotBugs},
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},
