@@ -7,6 +7,9 @@ import (
 	"github.com/handoffdb/handoffdb/internal/util/indexset"
 )
 
+// maxSweptOpenCount bounds the open transactions that one sweep of a partition visits, and so its part of a turn.
+const maxSweptOpenCount = 256
+
 // transactionSet holds the transactions of a Manager. What periodic work needs of each is in a dense
 // array, since reading a context misses the cache and takes a hundred times as long.
 type transactionSet struct {
@@ -14,12 +17,14 @@ type transactionSet struct {
 	// summaries has the order of members.
 	summaries    []transactionSummary
 	abortedCount int
+	// sweepIndex is where the next sweep begins.
+	sweepIndex int
 }
 
 type transactionSummary struct {
-	// sweepTime is the earliest time at which a sweep has work for the transaction. It is 0 unless that is open.
-	sweepTime time.Duration
-	isAborted bool
+	// sweepTime is the earliest time at which a sweep has work for the transaction, unless that isEnding: no longer open.
+	sweepTime           time.Duration
+	isEnding, isAborted bool
 }
 
 // Len returns the number of transactions.
@@ -52,7 +57,7 @@ func (s *transactionSet) recordState(c *transaction) {
 		return
 	}
 	summary := &s.summaries[c.GetIndex()]
-	if summary.sweepTime = 0; c.state == stateAborted && !summary.isAborted {
+	if summary.isEnding = true; c.state == stateAborted && !summary.isAborted {
 		summary.isAborted = true
 		s.abortedCount++
 	}
@@ -63,11 +68,26 @@ func (s *transactionSet) deferSweep(c *transaction, sweepTime time.Duration) {
 	s.summaries[c.GetIndex()].sweepTime = sweepTime
 }
 
-// listDue yields the transactions that a sweep at now must visit. The set must not change meanwhile.
+// listDue yields the transactions of a sweep at now: all that are ending, and the next maxSweptOpenCount
+// open ones that are due. The set must not change meanwhile.
 func (s *transactionSet) listDue(now time.Duration) iter.Seq[*transaction] {
 	return func(yield func(*transaction) bool) {
-		for index := range s.summaries {
-			if s.summaries[index].sweepTime <= now && !yield(s.Members()[index]) {
+		index, remainingCount := s.sweepIndex, maxSweptOpenCount
+		s.sweepIndex = 0
+		for range s.summaries {
+			if index >= len(s.summaries) {
+				index = 0
+			}
+			summary, c := s.summaries[index], s.Members()[index]
+			if index++; !summary.isEnding {
+				if remainingCount == 0 || summary.sweepTime > now {
+					continue
+				}
+				if remainingCount--; remainingCount == 0 {
+					s.sweepIndex = index
+				}
+			}
+			if !yield(c) {
 				return
 			}
 		}

@@ -57,3 +57,24 @@ func TestOpenCountFollowsAbortsAndRemovals(t *testing.T) {
 	f.requireAbort(third.commit(), api.AbortCause_ABORT_CAUSE_CONFLICT)
 	require.Equal(t, 1, f.manager.GetOpenCount())
 }
+
+func TestSweepsTakeTurnsAmongManyDueTransactions(t *testing.T) {
+	const sweepCount = 3
+	var set transactionSet
+	for range sweepCount * maxSweptOpenCount {
+		set.addTransaction(&transaction{})
+	}
+	prepared := &transaction{state: statePrepared}
+	set.addTransaction(prepared)
+	set.recordState(prepared)
+	visitCounts := map[*transaction]int{}
+	for range sweepCount {
+		visited := slices.Collect(set.listDue(0))
+		require.Len(t, visited, maxSweptOpenCount+1)
+		for _, c := range visited {
+			visitCounts[c]++
+		}
+	}
+	require.Len(t, visitCounts, set.Len())
+	require.Equal(t, sweepCount, visitCounts[prepared])
+}
