@@ -38,6 +38,9 @@
 // third voter gets it from the new leader, or from the old one if the old one's disk stalls or the
 // target stops acknowledging.
 //
+// A loop stores up to 8 MiB of chunks in the engine, if a flush precedes the takeover. A handoff beyond that
+// stays in memory. A replica that restarts meanwhile has none, and loses the contexts if it wins the election.
+//
 // The copy is bulk work, but precedes the requests on a node that gives up its leaders while they
 // queue for over 20 ms. If that node also lacks CPU time, the copies preempt the requests: those get
 // 4% of the loop and its idle time, new transactions are parked, each handoff is sealed right behind its
@@ -53,7 +56,7 @@
 // leader copies them and the target uses them without decoding. A key lock that no other
 // transaction has requested is thin: a record in its owner's buffer, found through a hash table.
 // The first such request makes it an entry of the ordered lock table, and a request for a range
-// does so for all of the partition's thin locks, of which there are at most 16,384.
+// does so for all of the partition's thin locks, of which there are at most 16,384, or 8 per transaction.
 //
 // # New terms and splits
 //

@@ -58,3 +58,14 @@ func TestInflationDoesNotChangeWhichLocksAreTentative(t *testing.T) {
 		t.Errorf("the owner holds %q, expected %q", actual, expected)
 	}
 }
+
+func TestLocksOfManySmallOwnersStayThin(t *testing.T) {
+	const ownerCount, lockCount = maxThinCount / 2, 4
+	table, owners := NewTable[int](), newOwners(ownerCount)
+	for index := range ownerCount * lockCount {
+		table.Acquire(&owners[index/lockCount], newKeyLock(fmt.Sprint(index)))
+	}
+	if actual := table.thin.positions.count; actual != ownerCount*lockCount {
+		t.Errorf("%d locks are thin, expected %d", actual, ownerCount*lockCount)
+	}
+}
