@@ -25,6 +25,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/raftsnapshot"
 	"github.com/handoffdb/handoffdb/internal/partition/rejoin"
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
@@ -135,6 +136,7 @@ func newWorker(replicaStore *ReplicaStore) *worker {
 	w.resources.GetRoute = replicaStore.Directory.GetRoute
 	w.resources.Feeds.LoopCount = replicaStore.LoopCount
 	w.store.SetClock(w.loop.ReadClock)
+	w.store.AllowsVolatileHandoffs = func() bool { return w.directory.IsActive(format.VolatileHandoffs) }
 	w.loop.SetEndTurn(w.endTurn)
 	w.loop.Post(w.wakeLeaders)
 	return w

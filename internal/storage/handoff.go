@@ -15,6 +15,9 @@ const HandoffFormatVersion = 1
 const maxUnsavedHandoffBytes = 8 << 20
 
 // Handoff holds the open transactions that a leader has logged for its successor.
+//
+// Invariant: chunks is the handoff from its first chunk on, or empty. A replica that lacks the beginning has no
+// handoff, which is safe: should it win the next election, the contexts are lost as in any failover.
 type Handoff struct {
 	keySpace
 	// Handoff changes HandoffChunkCount and HandoffSealed of state.
@@ -22,6 +25,8 @@ type Handoff struct {
 	// The engine has state.HandoffChunkCount of chunks, and unsavedBytes is the size of the others.
 	chunks       [][]byte
 	unsavedBytes int
+	// isVolatile is set if the engine gets none of chunks, so that a restart or a Raft snapshot omits them.
+	isVolatile bool
 	// childChunks is the result of TakeChildChunks, and inheritedChunks the argument of InheritChunks.
 	childChunks, inheritedChunks [][]byte
 }
@@ -77,9 +82,19 @@ func (h *Handoff) applyChunk(chunk *logpb.HandoffChunk) {
 	if chunk.First {
 		h.discardChunks()
 	}
-	h.chunks = append(h.chunks, chunk.Contexts)
-	h.state.HandoffSealed = chunk.Seal
-	if h.unsavedBytes += len(chunk.Contexts); h.getStoreUnsavedBytes() > maxUnsavedHandoffBytes {
+	if h.state.HandoffSealed = chunk.Seal; !chunk.First && len(h.chunks) == 0 {
+		return
+	}
+	if h.chunks = append(h.chunks, chunk.Contexts); h.isVolatile {
+		return
+	}
+	switch h.unsavedBytes += len(chunk.Contexts); {
+	case h.getStoreUnsavedBytes() <= maxUnsavedHandoffBytes:
+	case h.store.AllowsVolatileHandoffs():
+		// Their flushes and compactions would cost several times as much as the rest of the switch.
+		h.deleteSavedChunks()
+		h.isVolatile = true
+	default:
 		// Deferring the chunks would only make one later flush write them all.
 		h.saveChunks()
 	}
@@ -96,16 +111,20 @@ func (h *Handoff) getStoreUnsavedBytes() int {
 	return byteCount
 }
 
-func (h *Handoff) discardChunks() {
+func (h *Handoff) deleteSavedChunks() {
 	for index := range h.state.HandoffChunkCount {
 		h.store.delete(h.makeHandoffKey(index))
 	}
-	h.chunks, h.state.HandoffChunkCount, h.state.HandoffSealed, h.unsavedBytes = nil, 0, false, 0
-	h.inheritedChunks = nil
+	h.state.HandoffChunkCount, h.unsavedBytes = 0, 0
+}
+
+func (h *Handoff) discardChunks() {
+	h.deleteSavedChunks()
+	h.chunks, h.inheritedChunks, h.state.HandoffSealed, h.isVolatile = nil, nil, false, false
 }
 
 func (h *Handoff) hasUnsavedChunks() bool {
-	return int(h.state.HandoffChunkCount) < len(h.chunks)
+	return !h.isVolatile && int(h.state.HandoffChunkCount) < len(h.chunks)
 }
 
 // saveChunks writes the chunks that the engine lacks. Most handoffs are consumed

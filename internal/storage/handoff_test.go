@@ -3,6 +3,8 @@ package storage
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -34,4 +36,34 @@ func TestUnsavedHandoffsAreBoundedPerStore(t *testing.T) {
 	if unsavedBytes > maxUnsavedHandoffBytes {
 		t.Errorf("the next flush has to write %d bytes of chunks, expected at most %d", unsavedBytes, maxUnsavedHandoffBytes)
 	}
+}
+
+func TestLargeHandoffIsWholeInMemoryAndAbsentAfterRestart(t *testing.T) {
+	const chunkBytes = 1 << 20
+	const chunkCount = 2 * maxUnsavedHandoffBytes / chunkBytes
+	applyChunk := func(p *Partition, index int) {
+		chunk := &logpb.HandoffChunk{FormatVersion: HandoffFormatVersion, First: index == 0, Seal: index == chunkCount-1, Contexts: make([]byte, chunkBytes)}
+		applyCommand(p, &logpb.Command{Body: &logpb.Command_Handoff{Handoff: chunk}})
+	}
+	memory := engine.NewMemory()
+	Initialize(memory, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 1, Voters: []uint64{1}}}})
+	store := NewStore(memory, chunkBytes)
+	store.AllowsVolatileHandoffs = func() bool { return true }
+	p := store.Load(1, 0)
+	applyChunk(p, 0)
+	store.Flush()
+	require.Len(t, NewStore(memory, 0).Load(1, 0).Handoff.GetChunks(), 1)
+	for index := 1; index < chunkCount-1; index++ {
+		applyChunk(p, index)
+	}
+	store.Flush()
+	restarted := NewStore(memory, 0).Load(1, 0)
+	require.Empty(t, restarted.Handoff.GetChunks())
+
+	applyChunk(p, chunkCount-1)
+	require.Len(t, p.Handoff.GetSealedChunks(), chunkCount)
+	applyChunk(restarted, chunkCount-1)
+	require.Empty(t, restarted.Handoff.GetSealedChunks(), "a replica must not use the end of a handoff without its beginning")
+	applyChunk(restarted, 0)
+	require.Len(t, restarted.Handoff.GetChunks(), 1)
 }

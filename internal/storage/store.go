@@ -20,6 +20,9 @@ const maxDeferredFactor = 4
 // Invariant: Flush runs only between entries, before an entry's first write, or in
 // savePartialEntry. Otherwise a crash could leave an entry half applied.
 type Store struct {
+	// AllowsVolatileHandoffs reports whether format.VolatileHandoffs is active.
+	AllowsVolatileHandoffs func() bool
+
 	outcomeFilter outcomeFilter
 	engine        engine.Engine
 	bufferLimit   int
@@ -48,8 +51,9 @@ type Store struct {
 // NewStore returns a store that buffers about bufferLimit bytes.
 func NewStore(target engine.Engine, bufferLimit int) *Store {
 	return &Store{
-		outcomeFilter: newOutcomeFilter(bufferLimit / 2),
-		engine:        target, bufferLimit: bufferLimit, flushBytes: bufferLimit, maxBatchBytes: defaultMaxBatchBytes,
+		AllowsVolatileHandoffs: func() bool { return false },
+		outcomeFilter:          newOutcomeFilter(bufferLimit / 2),
+		engine:                 target, bufferLimit: bufferLimit, flushBytes: bufferLimit, maxBatchBytes: defaultMaxBatchBytes,
 	}
 }
 

@@ -23,6 +23,9 @@ const FiveVoters Feature = 4
 // IntentChanges lets a feed read committed intents, since every leader obeys an api.ChangePosition.ResumeKey.
 const IntentChanges Feature = 5
 
+// VolatileHandoffs keeps large handoffs out of the engine, since every replica ignores chunks whose beginning it lacks.
+const VolatileHandoffs Feature = 5
+
 // JointResizes changes between three and five voters in one joint quorum, which an api.Resize describes.
 const JointResizes Feature = 5
 
