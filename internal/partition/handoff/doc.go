@@ -42,7 +42,7 @@
 // stays in memory. A replica that restarts meanwhile has none, and loses the contexts if it wins the election.
 //
 // The copy is bulk work, but precedes the requests on a node that gives up its leaders while they
-// queue for over 20 ms. If that node also lacks CPU time, the copies preempt the requests: those get
+// queue for over 20 ms. If that node also lacks CPU time, or stays overloaded for 700 ms, the copies preempt the requests: those get
 // 4% of the loop and its idle time, new transactions are parked, each handoff is sealed right behind its
 // last chunk, and the peers withhold the appends that no quorum needs. The partitions with the most requests per copied byte start first.
 // Up to four partitions of a node copy at once, and the oldest goes first.

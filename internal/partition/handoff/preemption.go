@@ -1,9 +1,16 @@
 package handoff
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// A starved node that gives up its leaders and cannot keep up with their requests serves those soonest by
+// A node that gives up its leaders and cannot keep up with their requests serves those soonest by
 // moving them. Its copies then preempt the requests. See journal/drain-preemption.md.
+
+// A node that has its CPU time counts as unable to keep up once it has had minOverloadBacklog callbacks
+// queued for minOverloadDuration. Its first handoffs end a shorter overload with less delay than preemption.
+const minOverloadBacklog, minOverloadDuration = 2048, 700 * time.Millisecond
 
 // preemptionWindowChunks is how far preempting copies run ahead of the acknowledgements of one
 // target. The kernel's buffers take that much, so the transport need not copy it again.
@@ -17,8 +24,19 @@ func (s *Scheduler) IsPreempting() bool { return s.isPreempting.Load() }
 
 // updatePreemption precedes each chunk, and follows the end of each copy.
 func (s *Scheduler) updatePreemption() {
-	isPossible := s.view[s.config.NodeID].IsStarved && len(s.running) > 0
-	s.isPreempting.Store(isPossible && (s.IsPreempting() || s.isShedding()))
+	self, loop := s.view[s.config.NodeID], s.config.Loop
+	if self.IsPreferredLeader() || len(s.running) == 0 {
+		s.overloadTime = 0
+		s.isPreempting.Store(false)
+		return
+	}
+	if s.config.LoopCount*loop.GetBacklog() < minOverloadBacklog {
+		s.overloadTime = 0
+	} else if s.overloadTime == 0 {
+		s.overloadTime = loop.Now()
+	}
+	isOverloaded := s.overloadTime != 0 && loop.Now()-s.overloadTime >= minOverloadDuration
+	s.isPreempting.Store(isOverloaded || self.IsStarved && (s.IsPreempting() || s.isShedding()))
 }
 
 // preemptsRequests reports whether the copy of s does. Only a transfer relieves the node.

@@ -71,3 +71,16 @@ func TestPreemptingLeaderParksFirstRequests(t *testing.T) {
 	require.False(t, l.switcher.AdmitRequest(newStatement(0)))
 	require.True(t, l.switcher.AdmitRequest(newStatement(1)))
 }
+
+func TestLastingOverloadStartsPreemptionWithoutStarvation(t *testing.T) {
+	n, _ := newOverloadedNode(t, false)
+	var repeatRequest func()
+	repeatRequest = func() { n.loop.Schedule(eventloop.ClassStarted, repeatRequest) }
+	for range minOverloadBacklog {
+		repeatRequest()
+	}
+	n.addLeader(100_000).switcher.StartSwitch(targetID)
+	startTime := n.now
+	n.runUntil(t, n.scheduler.IsPreempting)
+	require.InDelta(t, minOverloadDuration, n.now-startTime, float64(minOverloadDuration/10))
+}

@@ -56,6 +56,8 @@ type Scheduler struct {
 	buffer           []byte
 	isChunkScheduled bool
 	isPreempting     atomic.Bool
+	// overloadTime is when the backlog reached minOverloadBacklog during a copy, or 0.
+	overloadTime time.Duration
 	// switchCount rotates the targets of a drain.
 	switchCount int
 	// leaderCounts is the result of Config.CountLeaders at leaderCountTime, plus the successors chosen since.
