@@ -2,6 +2,7 @@ package engine
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,9 +61,12 @@ func (p *memtablePool) recordUse(memory *memtableMemory, recordBytes int) {
 }
 
 // retireMemory follows the flush of memory's memtable. Only a garbage collection releases it,
-// and the collector's pacing does not see it, so the pool starts one after each maxBytes.
+// and the collector's pacing does not see it, so the pool starts one after each maxBytes. A collection
+// takes seconds with the heap of many open transactions, so it also waits for a quarter of what exceeds the usual heap.
 func (p *memtablePool) retireMemory(memory *memtableMemory, maxBytes int) {
-	if p.retiredBytes.Add(memory.residentBytes.Load()) >= int64(maxBytes) {
+	const usualHeapBytes, excessDivisor = 128 << 20, 4
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	if metrics.Read(liveHeap); p.retiredBytes.Add(memory.residentBytes.Load()) >= max(int64(maxBytes), (int64(liveHeap[0].Value.Uint64())-usualHeapBytes)/excessDivisor) {
 		p.retiredBytes.Store(0)
 		go runtime.GC()
 	}
