@@ -75,6 +75,7 @@ func newBenchFailoverCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Faults, "faults", []string{bench.FaultKill, bench.FaultPause, bench.FaultCut, bench.FaultCPU},
 		"comma-separated `faults`, also delay, second-crash and outage; with --cluster the default omits cut")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", 0, "least length of each fault but cpu; 0 means until the open transactions have committed, or 10s for delay, second-crash and outage")
+	flags.BoolVar(&options.UsesRemainingCapacity, "remaining-capacity", false, "measure the capacity for --load-fraction while one node is down")
 	flags.IntVar(&options.RepeatCount, "repeats", 3, "rounds of each fault but outage and cpu")
 	flags.DurationVar(&options.CrashDelay, "crash-delay", 100*time.Millisecond, "time from the return of a node to the second crash")
 	flags.IntVar(&options.TransactionCount, "transactions", 1000, "open transactions on the failing node in each round")

@@ -18,6 +18,8 @@ type BackgroundOptions struct {
 	// rate that saturating payments reach in CapacityDuration.
 	LoadFraction     float64
 	CapacityDuration time.Duration
+	// UsesRemainingCapacity measures that rate while the node with the most leaders is down.
+	UsesRemainingCapacity bool
 	// HotPayeeRate replaces that of the standard payment, unless it is 0.
 	HotPayeeRate float64
 
@@ -59,7 +61,16 @@ func (h *Harness) prepareBackground(ctx context.Context, partitions []partition,
 	}
 	rate := options.BackgroundRate
 	if options.LoadFraction > 0 {
-		if rate, err = h.deriveRate(ctx, data, payments, options.newSpecification(), options.LoadFraction, options.CapacityDuration); err != nil {
+		measureRate := func() (err error) {
+			rate, err = h.deriveRate(ctx, data, payments, options.newSpecification(), options.LoadFraction, options.CapacityDuration)
+			return err
+		}
+		if options.UsesRemainingCapacity {
+			err = h.runWithoutBusiestNode(ctx, payments, measureRate)
+		} else {
+			err = measureRate()
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

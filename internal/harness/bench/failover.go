@@ -219,6 +219,27 @@ func (r *faultRun) runFailoverRound(ctx context.Context, fault string, paymentSt
 	return round, r.waitUntilSettled(ctx)
 }
 
+// runWithoutBusiestNode calls run while the node with the most leaders is down. It then restores that
+// node, the leaders and the routes of paymentStore.
+func (h *Harness) runWithoutBusiestNode(ctx context.Context, paymentStore store, run func() error) error {
+	nodeID, partitions, err := h.findBusiestLeader(ctx)
+	if err != nil {
+		return err
+	}
+	for _, step := range []func() error{
+		func() error { return h.killNodes(nodeID) },
+		func() error { return h.waitForNewLeaders(ctx, partitions, nodeID) },
+		run,
+		func() error { return h.healFault(ctx) },
+		func() error { return h.spreadLeaders(ctx) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return preloadClients(ctx, paymentStore.clients)
+}
+
 // countLeaders returns how many of the partitions the node leads.
 func (h *Harness) countLeaders(ctx context.Context, partitions []partition, nodeID uint64) (count int, err error) {
 	for _, target := range partitions {
