@@ -110,7 +110,7 @@ func (r *Router) continueWatch(watch *leaderWatch) bool {
 	defer r.watches.mutex.Unlock()
 	maps.DeleteFunc(watch.interests, func(p *partition, interest watchInterest) bool {
 		route := p.route.Load()
-		return now >= interest.endTime || route.Term > interest.term && route.LeaderId != 0
+		return now >= interest.endTime || route.Term > interest.term && route.LeaderId != 0 || p.watchers.IsEmpty()
 	})
 	watch.isRunning = (watch.isRequested || len(watch.interests) > 0) && !r.isClosed.Load()
 	watch.isRequested = false

@@ -52,6 +52,13 @@ func (w *List) Remove(removed *Watcher) {
 	removed.previous, removed.next = nil, nil
 }
 
+// IsEmpty reports whether no call waits.
+func (w *List) IsEmpty() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.first == nil
+}
+
 // WakeAll wakes the mailboxes in the order of their addition.
 func (w *List) WakeAll() {
 	w.mutex.Lock()
