@@ -206,7 +206,7 @@ func (k *keyQueues) limitWait(c *transaction) {
 	hasTimeForReruns := 2*maxRerunQueueWait <= api.GetLockWaitTimeout(rerunTimeout)
 	if backlog := k.load.GetBacklog(); backlog != BacklogNone && hasTimeForReruns {
 		// A backlog lengthens the turns, so times that were assigned now would leave the key idle after it.
-		k.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(maxRerunQueueWait), RerunScheduled: backlog == BacklogFinite})
+		k.refuseWaiter(c, &api.BusyKey{Key: queue.key, RetryAfterMs: api.ConvertToMilliseconds(min(queueWait/2, maxRerunQueueWait)), RerunScheduled: backlog == BacklogFinite})
 		return
 	}
 	if k.baseline.isSlow(queue.turnTime) && hasTimeForReruns {
