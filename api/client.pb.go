@@ -438,6 +438,8 @@ type Request struct {
 	Permit            Permit `protobuf:"varint,60,opt,name=permit,proto3,enum=handoffdb.Permit" json:"permit,omitempty"`
 	// How long the request waited in the client for that permit. Only diagnostics use it.
 	AdmissionWaitUs int64 `protobuf:"varint,70,opt,name=admission_wait_us,json=admissionWaitUs,proto3" json:"admission_wait_us,omitempty"`
+	// With Statement or Commit: the transaction has sent no other request, so it holds no lock while this one is queued.
+	IsSingle bool `protobuf:"varint,71,opt,name=is_single,json=isSingle,proto3" json:"is_single,omitempty"`
 	// The request is batch work, which gets a lower share of a busy loop.
 	IsBatch bool `protobuf:"varint,610,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	// With Commit, or a Statement that may follow one: how long ago the transaction's first Commit was
@@ -577,6 +579,13 @@ func (x *Request) GetAdmissionWaitUs() int64 {
 		return x.AdmissionWaitUs
 	}
 	return 0
+}
+
+func (x *Request) GetIsSingle() bool {
+	if x != nil {
+		return x.IsSingle
+	}
+	return false
 }
 
 func (x *Request) GetIsBatch() bool {
@@ -1276,6 +1285,8 @@ type Response struct {
 	HasLongPermitQueue bool `protobuf:"varint,63,opt,name=has_long_permit_queue,json=hasLongPermitQueue,proto3" json:"has_long_permit_queue,omitempty"`
 	// With loop_count: fresh calls have long left no capacity for stale ones.
 	HasLastingOverload bool `protobuf:"varint,75,opt,name=has_lasting_overload,json=hasLastingOverload,proto3" json:"has_lasting_overload,omitempty"`
+	// With loop_count: the first requests of many clients queue in the loop, so the next one may take 400 ms.
+	HasRequestQueue bool `protobuf:"varint,76,opt,name=has_request_queue,json=hasRequestQueue,proto3" json:"has_request_queue,omitempty"`
 	// In response to AcquirePermits.
 	GrantedPermitCount uint32           `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`
 	CutReply           *CutReply        `protobuf:"bytes,120,opt,name=cut_reply,json=cutReply,proto3" json:"cut_reply,omitempty"`
@@ -1478,6 +1489,13 @@ func (x *Response) GetHasLongPermitQueue() bool {
 func (x *Response) GetHasLastingOverload() bool {
 	if x != nil {
 		return x.HasLastingOverload
+	}
+	return false
+}
+
+func (x *Response) GetHasRequestQueue() bool {
+	if x != nil {
+		return x.HasRequestQueue
 	}
 	return false
 }
@@ -4122,7 +4140,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rarchive.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xd8\x15\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xf5\x15\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -4132,7 +4150,8 @@ const file_client_proto_rawDesc = "" +
 	"\tpin_range\x18@ \x01(\v2\x14.handoffdb.RangeReadR\bpinRange\x12.\n" +
 	"\x12restore_generation\x18\xaa\x01 \x01(\x04R\x11restoreGeneration\x12)\n" +
 	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12*\n" +
-	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1a\n" +
+	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1b\n" +
+	"\tis_single\x18G \x01(\bR\bisSingle\x12\x1a\n" +
 	"\bis_batch\x18\xe2\x04 \x01(\bR\aisBatch\x12*\n" +
 	"\x11first_copy_age_ms\x18\xbe\x01 \x01(\rR\x0efirstCopyAgeMs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
@@ -4186,7 +4205,7 @@ const file_client_proto_rawDesc = "" +
 	"renewLease\x126\n" +
 	"\n" +
 	"get_digest\x18\x8b\x05 \x01(\v2\x14.handoffdb.GetDigestH\x00R\tgetDigestB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xac\r\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xd8\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -4212,7 +4231,8 @@ const file_client_proto_rawDesc = "" +
 	"loop_count\x18< \x01(\rR\tloopCount\x12*\n" +
 	"\x11free_permit_count\x18= \x01(\rR\x0ffreePermitCount\x121\n" +
 	"\x15has_long_permit_queue\x18? \x01(\bR\x12hasLongPermitQueue\x120\n" +
-	"\x14has_lasting_overload\x18K \x01(\bR\x12hasLastingOverload\x120\n" +
+	"\x14has_lasting_overload\x18K \x01(\bR\x12hasLastingOverload\x12*\n" +
+	"\x11has_request_queue\x18L \x01(\bR\x0fhasRequestQueue\x120\n" +
 	"\x14granted_permit_count\x18> \x01(\rR\x12grantedPermitCount\x120\n" +
 	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12:\n" +
 	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogR\vfeedCatalog\x12F\n" +

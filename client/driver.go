@@ -51,6 +51,16 @@ func (t *Txn) waitForRecipients(ctx context.Context) error {
 	return nil
 }
 
+// countRecipients returns the number of participants to which the current exchange sends a request.
+func (t *Txn) countRecipients() (count int) {
+	for _, p := range t.participants {
+		if t.isCommitting || p.hasStatement() {
+			count++
+		}
+	}
+	return count
+}
+
 func (p *participant) hasStatement() bool {
 	return p.isFlushing || p.mustReceiveStatement || len(p.reads) > 0 || p.page != nil
 }
@@ -236,6 +246,7 @@ func (t *Txn) startCall(batch *router.Batch, p *participant) {
 	if p.permit != api.Permit_PERMIT_UNSPECIFIED {
 		p.call.Request.AdmissionWaitUs = t.admissionWait.Microseconds()
 	}
+	p.call.Request.IsSingle = !t.isStarted && t.countRecipients() == 1
 	p.call.Request.Permit, p.permit = cmp.Or(p.permit, api.Permit_PERMIT_EXEMPT), api.Permit_PERMIT_UNSPECIFIED
 	batch.Start(&p.call)
 	if p.registration == nil && t.sessionNumber != 0 {

@@ -100,7 +100,7 @@ func (c *call) sendResponse(response *api.Response) {
 
 // isCountedInWindow reports whether the queued requests of class take room in the admission.Window.
 func isCountedInWindow(class eventloop.Class) bool {
-	return class == eventloop.ClassStarted || class == eventloop.ClassNew
+	return class == eventloop.ClassStarted || class == eventloop.ClassNew || class == eventloop.ClassSingle
 }
 
 // prefetchRequest reports whether received has to wait for the disk, after which it is queued again.

@@ -150,7 +150,7 @@ func (s *ReplicaStore) HandleRequest(request *api.Request, client env.Sender) {
 	}
 	class := requests.Classify(request)
 	if isCountedInWindow(class) {
-		w.permits.RecordEnqueue()
+		w.permits.RecordEnqueue(request)
 	}
 	run := func() {
 		received.arrivalTime = w.loop.Now() - w.loop.GetQueueDelay()
@@ -221,13 +221,16 @@ func (s *ReplicaStore) GetDescriptorVersion() uint64 { return s.claims.GetDescri
 
 // EstimateBacklog returns what GetBacklog would if all workers were like that of partitionID. It reads no other worker's memory.
 func (s *ReplicaStore) EstimateBacklog(partitionID uint64) int {
-	return len(s.workers) * s.getWorker(partitionID).loop.GetBacklog()
+	return len(s.workers) * s.getWorker(partitionID).getBacklog()
 }
+
+// getBacklog omits the requests that the window lets wait. It is safe for concurrent use.
+func (w *worker) getBacklog() int { return max(w.loop.GetBacklog()-w.permits.GetSingleCount(), 0) }
 
 // GetBacklog returns the number of callbacks queued on the workers.
 func (s *ReplicaStore) GetBacklog() (backlog int) {
 	for _, w := range s.workers {
-		backlog += w.loop.GetBacklog()
+		backlog += w.getBacklog()
 	}
 	return backlog
 }

@@ -279,7 +279,7 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 	call.lastTag = b.send(address, call.Request, sentCopy{call: call, nodeID: nodeID})
 	call.copyCount++
 	call.isAwaiting, call.sendTime = true, now
-	b.setTimer(call, now+silenceInterval)
+	b.setTimer(call, now+call.partition.loopCache.GetSilenceInterval())
 }
 
 func (b *Batch) send(address string, request *api.Request, record sentCopy) (tag uint64) {

@@ -34,7 +34,8 @@ func (s *endedSet) countIDs() int { return len(s.generations[0]) + len(s.generat
 // queued, so the older generation stays until all requests that arrived during it have run.
 func (s *endedSet) rotateIfDue(loop *eventloop.Loop) {
 	now := loop.Now()
-	queueDelay := max(loop.GetClassDelay(eventloop.ClassStarted), loop.GetClassDelay(eventloop.ClassNew), loop.GetClassDelay(eventloop.ClassBulk))
+	queueDelay := max(loop.GetClassDelay(eventloop.ClassStarted), loop.GetClassDelay(eventloop.ClassNew),
+		loop.GetClassDelay(eventloop.ClassSingle), loop.GetClassDelay(eventloop.ClassBulk))
 	if queueDelay < now-s.rotationTime {
 		s.generations[0], s.generations[1], s.rotationTime = nil, s.generations[0], now
 	}

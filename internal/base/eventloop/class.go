@@ -14,6 +14,8 @@ const (
 	ClassStarted
 	// ClassNew is the requests that start a transaction or a read.
 	ClassNew
+	// ClassSingle is the requests that start a transaction without another one. Nothing holds a lock while they wait.
+	ClassSingle
 	// ClassBulk is work that is large or that no client waits for. Beyond its share, it
 	// runs whenever the loop would be idle. A callback should take about a millisecond.
 	ClassBulk
@@ -21,9 +23,9 @@ const (
 )
 
 // shareDivisors holds, for each class but the first, the inverse of its guaranteed share.
-// That of ClassNew is below the first request's part of a transaction's work, so the loop
+// Those of ClassNew and ClassSingle are below the first request's part of a transaction's work, so the loop
 // never starts more transactions than it finishes.
-var shareDivisors = [classCount]time.Duration{ClassStarted: 4, ClassNew: 16, ClassBulk: 5}
+var shareDivisors = [classCount]time.Duration{ClassStarted: 4, ClassNew: 16, ClassSingle: 32, ClassBulk: 5}
 
 type queuedCallback struct {
 	run      func()

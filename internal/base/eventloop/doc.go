@@ -12,6 +12,7 @@
 //	Urgent   the rest  Messages of peers, completed log writes, outcomes and releases
 //	Started  1/4       Statements and commits of transactions that may hold locks
 //	New      1/16      First requests, reads and pins
+//	Single   1/32      First requests that are their transaction's only one
 //	Bulk     1/5       Spills, cleanup, handoff chunks, Raft snapshots, requests and pages of
 //	                   16 KiB or more, and status queries that force an outcome
 //

@@ -41,6 +41,8 @@ type Loop struct {
 	timers            timerHeap
 	timerSequence     uint64
 	endTurn           func()
+	// maxSingleCount is the argument of LimitSingleCallbacks.
+	maxSingleCount int
 	// observeCallback and isOtherWorkNext may be nil.
 	observeCallback func()
 	isOtherWorkNext func() bool
@@ -53,12 +55,16 @@ type Loop struct {
 // New returns a loop that reads the monotonic time from clock. It calls wake,
 // on the poster's goroutine, when a callback is posted to a loop without a backlog.
 func New(clock func() time.Duration, wake func()) *Loop {
-	return &Loop{clock: clock, wake: wake, now: clock(), endTurn: func() {}}
+	return &Loop{clock: clock, wake: wake, now: clock(), endTurn: func() {}, maxSingleCount: maxTurnCallbacks}
 }
 
 // SetEndTurn registers the function that ends every turn. It lets the owner
 // batch the output of all callbacks in the turn.
 func (l *Loop) SetEndTurn(endTurn func()) { l.endTurn = endTurn }
+
+// LimitSingleCallbacks lets each later turn run count callbacks of ClassSingle, unless their share needs more.
+// The others run in the turns that follow at once, behind the work that has become ready meanwhile.
+func (l *Loop) LimitSingleCallbacks(count int) { l.maxSingleCount = count }
 
 // SetCallbackObserver registers a function that precedes every callback and timer.
 // The simulator advances its clock in it.
@@ -190,7 +196,7 @@ func (l *Loop) runTimers() {
 // selectBulkTurn reports whether ClassBulk has work, and either credit or an idle loop.
 func (l *Loop) selectBulkTurn() bool {
 	bulk := &l.queues[ClassBulk]
-	if l.queues[ClassUrgent].getLength()+l.queues[ClassStarted].getLength()+l.queues[ClassNew].getLength() == 0 {
+	if l.queues[ClassUrgent].getLength()+l.queues[ClassStarted].getLength()+l.queues[ClassNew].getLength()+l.queues[ClassSingle].getLength() == 0 {
 		// Idle time is free, so earlier use of it is no debt.
 		bulk.credit = 0
 		return bulk.getLength() > 0
@@ -205,6 +211,9 @@ func (l *Loop) runForeground() {
 	for class := ClassUrgent; class < ClassBulk; class++ {
 		queue := &l.queues[class]
 		count := min(remainingCount, queue.getLength())
+		if class == ClassSingle {
+			count = min(count, l.maxSingleCount)
+		}
 		if remainingCount -= count; l.isPreempted {
 			count = 0
 		}

@@ -32,6 +32,14 @@
 // A connection that leaves its permits unused for a second gets only one per 250 ms, until it uses
 // one. While the queue is long, a single unused grant has that effect on a new connection.
 //
+// # Many clients
+//
+// More clients than the window's minimum hold more permits than it has room for. A first request that is
+// its transaction's only one holds no lock, so it waits in the loop. Up to 300 ms of those count outside
+// the window, except in a lasting overload. Each turn starts 16, which keeps the turns and so the hold
+// times of locks short. The responses report that queue, and a client then waits longer before it
+// watches for a failover. After a stall, clients with about one call each keep their permits. See journal/many-clients.md.
+//
 // # Lower shares
 //
 // Batch work assumes no permit, and a status query that forces an outcome waits in the loop. Both get
@@ -51,7 +59,8 @@
 // count as overload, and a backlog that begins within a second of a pause has its own rules:
 //
 //   - After a switch or a stall, stale calls for at most 1 s of work go first in three of four
-//     turns, so the order stays close to that of arrival.
+//     turns, so the order stays close to that of arrival. After a stall, further ones get the
+//     window up to three quarters of its minimum below its size.
 //   - After a stall, the overload is lasting only after 15 s at 1.25 times the capacity or more, and
 //     later in proportion to a smaller excess.
 //

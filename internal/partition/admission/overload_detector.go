@@ -52,7 +52,13 @@ func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, isStalled,
 }
 
 // HasLastingOverload reports whether the loop tells its clients to refuse their stale calls.
-func (w *Window) HasLastingOverload() bool { return w.overload.isLasting }
+func (w *Window) HasLastingOverload() bool {
+	// The first turn after an idle period responds before recordTurn.
+	d := &w.overload
+	return d.isLasting && recoveryFactor*(w.loop.Now()-max(d.saturationEndTime, d.updateTime)) < d.starvedDuration
+}
 
-// HasBacklog reports whether calls have recently waited in the clients for this loop.
-func (w *Window) HasBacklog() bool { return w.loop.Now() < w.overload.backlogEndTime }
+// HasBacklog reports whether calls have recently waited for this loop, in the clients or in its singleQueue.
+func (w *Window) HasBacklog() bool {
+	return w.loop.Now() < max(w.overload.backlogEndTime, w.singles.reportEndTime)
+}

@@ -27,7 +27,7 @@ const (
 	// others return to their users, so only one payment in that many needs an AcquirePermits.
 	rotationInterval = 16
 	// longQueueExcessFactor is the number of windows by which the window is exceeded before it renews
-	// no permits, while many clients wait. Each withheld one then costs an AcquirePermits.
+	// no permits, while many clients wait or follow a stall. Each withheld one then costs an AcquirePermits.
 	longQueueExcessFactor = 3
 	// sharedDuration is how long batch work and status queries are paced after a normal call.
 	sharedDuration = time.Second
@@ -73,6 +73,7 @@ type Window struct {
 
 	// These hold the unanswered AcquirePermits, by round and then by age.
 	requests, staleRequests, batchRequests []acquireRequest
+	singles                                singleQueue
 	batch                                  batchPacer
 	statuses                               statusQueue
 	// sharedEndTime is sharedDuration after the last request to a user partition with a normal permit.
@@ -112,6 +113,9 @@ func (w *Window) getTargetDelay() time.Duration {
 	return targetLoopDelay + min(w.minLatencies[0], w.minLatencies[1])
 }
 
+// hasManyClients reports whether one permit for each client exceeds the window of an idle loop.
+func (w *Window) hasManyClients() bool { return w.clients.getCount() > w.minSize }
+
 // getRateIncrement returns what one event adds to a smoothed rate per second.
 func (w *Window) getRateIncrement() float64 {
 	return 1 / (smoothingFactor * w.getTargetDelay().Seconds())
@@ -122,12 +126,15 @@ func (w *Window) getSize() int {
 }
 
 // getFreeCount returns a negative number if the window is exceeded.
-func (w *Window) getFreeCount() int {
+func (w *Window) getFreeCount() int { return w.getStrictFreeCount() + w.GetSingleCount() }
+
+// getStrictFreeCount is getFreeCount without the capacity of the singleQueue.
+func (w *Window) getStrictFreeCount() int {
 	return w.getSize() - int(w.queuedCount.Load()) - w.proposalCount - w.parkedCount - int(w.grantCount)
 }
 
 // getSpareCount returns the free part of the lowest quarter of the window, which delays no other call.
-func (w *Window) getSpareCount() int { return w.getFreeCount() - w.getSize()*3/4 }
+func (w *Window) getSpareCount() int { return w.getStrictFreeCount() - w.getSize()*3/4 }
 
 func (w *Window) isShared() bool { return w.loop.Now() < w.sharedEndTime }
 
@@ -140,7 +147,7 @@ func (w *Window) getShareInterval(permitCount float64) time.Duration {
 // ask for permits gets no advantage over those that wait for one.
 func (w *Window) IsOverloaded(request *api.Request) bool {
 	freeCount := w.getFreeCount()
-	isFull := freeCount <= -burstFactor*w.minSize || freeCount <= 0 && len(w.requests) > 0 && request.Permit == api.Permit_PERMIT_UNSPECIFIED
+	isFull := w.getStrictFreeCount() <= -burstFactor*w.minSize-2*w.singles.getCapacity() || freeCount <= 0 && len(w.requests) > 0 && request.Permit == api.Permit_PERMIT_UNSPECIFIED
 	isFull = isFull || freeCount <= 0 && w.hasLongQueue() && w.loop.GetQueueDelay() > maxQueueDelay
 	// The controller needs the metadata partition to end an overload, or to replace a dead node.
 	return isFull && request.IsUngranted() && request.PartitionId != api.MetadataPartitionID
@@ -161,11 +168,18 @@ func (w *Window) AdmitRequest(request *api.Request, client env.Sender) bool {
 }
 
 // RecordEnqueue counts a request that is queued for the loop. It is safe for concurrent use.
-func (w *Window) RecordEnqueue() { w.queuedCount.Add(1) }
+func (w *Window) RecordEnqueue(request *api.Request) {
+	if w.queuedCount.Add(1); request.IsSingle {
+		w.singles.length.Add(1)
+	}
+}
 
 // RecordDequeue must follow each RecordEnqueue.
 func (w *Window) RecordDequeue(request *api.Request) {
-	w.queuedCount.Add(-1)
+	if w.queuedCount.Add(-1); request.IsSingle {
+		w.singles.length.Add(-1)
+		w.singles.rate += w.getRateIncrement()
+	}
 	if request.Permit == api.Permit_PERMIT_GRANTED {
 		w.grantCount = max(w.grantCount-1, 0)
 	}
@@ -232,12 +246,18 @@ func (w *Window) RecordStall(startTime time.Duration) {
 // RecordTakeover takes the end of a planned switch or, with isUnplanned, of a failover.
 func (w *Window) RecordTakeover(isUnplanned bool) { w.backlog.recordPause(w.loop.Now(), isUnplanned) }
 
+// hasSparseStallBacklog reports whether a stall has left many clients with about one waiting call each.
+// A permit that is taken from one of them passes no load to another, and costs an AcquirePermits later.
+func (w *Window) hasSparseStallBacklog() bool {
+	return w.hasManyClients() && w.singles.followsStall && !w.overload.isLasting && 2*w.waitingCount <= 3*len(w.requests)
+}
+
 func (w *Window) hasLongQueue() bool { return len(w.requests) > w.minSize }
 
 // DescribeWindow tells the client of request how many permits it may assume. All clients may use theirs at once.
 func (w *Window) DescribeWindow(request *api.Request, response *api.Response) {
 	response.LoopCount, response.HasLongPermitQueue = uint32(w.loopCount), w.hasLongQueue()
-	response.HasLastingOverload = w.overload.isLasting
+	response.HasLastingOverload, response.HasRequestQueue = w.HasLastingOverload(), w.singles.isReported
 	if freeCount := w.getFreeCount(); len(w.requests) == 0 && freeCount > 0 {
 		response.FreePermitCount = uint32(min(freeCount, max((freeCount+assumedFactor*w.minSize)/w.clients.getCount(), 1)))
 	} else if request.HasPermit() && w.renewPermit(request.Permit) {
@@ -248,22 +268,24 @@ func (w *Window) DescribeWindow(request *api.Request, response *api.Response) {
 // renewPermit reports whether a client gets back the permit that it has used, although the window is full.
 func (w *Window) renewPermit(permit api.Permit) (isRenewed bool) {
 	maxExcess := w.getSize()
-	if w.hasLongQueue() {
+	if w.hasLongQueue() || w.hasManyClients() && w.singles.followsStall {
 		maxExcess *= longQueueExcessFactor
 	}
-	if w.getFreeCount()+int(w.grantCount) <= -maxExcess || len(w.staleRequests) > 0 && w.hasStalePrecedence() {
+	if w.getStrictFreeCount()+int(w.grantCount) <= -max(maxExcess, w.getSize()+w.singles.getCapacity()) {
 		return false
 	}
-	if permit == api.Permit_PERMIT_BORROWED {
+	// Many clients would each send an AcquirePermits, which takes more than the capacity that is spare.
+	if len(w.staleRequests) > 0 && w.hasStalePrecedence() && !w.hasManyClients() {
+		return false
+	}
+	if permit == api.Permit_PERMIT_BORROWED || w.hasSparseStallBacklog() {
 		return true
 	}
 	w.renewalCount++
 	return len(w.requests) == 0 || w.renewalCount%rotationInterval != 0
 }
 
-func (w *Window) hasStalePrecedence() bool {
-	return w.backlog.hasPrecedence() && !w.overload.isLasting && !w.hasLongQueue()
-}
+func (w *Window) hasStalePrecedence() bool { return w.backlog.hasPrecedence() && !w.overload.isLasting }
 
 // GrantPermits runs at the end of each turn.
 func (w *Window) GrantPermits() {
@@ -274,7 +296,9 @@ func (w *Window) GrantPermits() {
 	w.backlog.permitRate /= 1 + elapsed/smoothingFactor
 	w.backlog.staleRate /= 1 + elapsed/smoothingFactor
 	w.grantCount /= 1 + elapsed
+	w.singles.rate /= 1 + elapsed/smoothingFactor
 	w.decayTime = now
+	w.updateSingleQueue(now)
 	if w.getFreeCount() > 0 {
 		w.roomTime = now
 	}
@@ -294,7 +318,10 @@ func (w *Window) GrantPermits() {
 		w.serveRequests(&w.staleRequests, w.getFreeCount(), api.MaxPermitRequestDelay)
 	}
 	freeCount, previousCount := w.getFreeCount(), len(w.requests)
-	if w.hasLongQueue() {
+	if w.hasSparseStallBacklog() {
+		// Renewals exceed the window, so the clients without a permit would get none.
+		freeCount += w.getSize()
+	} else if w.hasLongQueue() {
 		// Each grant then starts a series of renewals, whose load arrives later. So the present load counts twice.
 		freeCount -= w.getSize() - freeCount - int(w.grantCount)
 	}
@@ -309,13 +336,18 @@ func (w *Window) GrantPermits() {
 	if w.overload.isLasting {
 		staleTimeout = maxGrantInterval
 	}
-	w.serveRequests(&w.staleRequests, w.getSpareCount(), staleTimeout)
+	spareCount := w.getSpareCount()
+	if w.backlog.followsStall() && !w.overload.isLasting {
+		// Below the capacity, fresh calls alone can take more than a quarter of a window that has grown.
+		spareCount += (w.getSize() - w.minSize) * 3 / 4
+	}
+	w.serveRequests(&w.staleRequests, spareCount, staleTimeout)
 	if len(w.batchRequests) > 0 {
 		w.serveRequests(&w.batchRequests, w.takeBatchPermits(now), api.MaxPermitRequestDelay)
 	}
 	w.releaseStatuses(now)
-	if !w.hasTimer {
-		// Grants decay without any event.
+	if !w.hasTimer && w.queuedCount.Load() == 0 {
+		// Grants decay without any event. A queued request causes another turn anyway.
 		w.hasTimer = true
 		w.loop.After(targetLoopDelay/2, func() { w.hasTimer = false })
 	}

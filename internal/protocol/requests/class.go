@@ -29,14 +29,23 @@ func classifyStatement(request *api.Request) eventloop.Class {
 	if isStarted(request.GetStatement().GetHeader()) && !request.IsBatch && !isLarge(request) {
 		return eventloop.ClassStarted
 	}
-	return classifyByPriority(request)
+	return classifyFirstRequest(request)
+}
+
+// classifyFirstRequest is classifyByPriority for a request that may start a transaction.
+func classifyFirstRequest(request *api.Request) eventloop.Class {
+	class := classifyByPriority(request)
+	if class == eventloop.ClassNew && request.IsSingle {
+		return eventloop.ClassSingle
+	}
+	return class
 }
 
 func classifyCommit(request *api.Request) eventloop.Class {
 	if isStarted(request.GetCommit().GetHeader()) {
 		return eventloop.ClassStarted
 	}
-	return classifyByPriority(request)
+	return classifyFirstRequest(request)
 }
 
 // classifyStatus treats a query that forces the outcome as bulk work. For an unknown transaction it

@@ -58,8 +58,8 @@ type remoteLoop struct {
 	// the loop last reported at most one, as it does to each of many clients.
 	freeCount atomic.Int64
 	isFull    atomic.Bool
-	// hasLongQueue is the last report's HasLongPermitQueue.
-	hasLongQueue atomic.Bool
+	// hasLongQueue and hasRequestQueue are the last report's HasLongPermitQueue and HasRequestQueue.
+	hasLongQueue, hasRequestQueue atomic.Bool
 	// answerTime is that of the last report.
 	answerTime atomic.Int64
 	// overloadEndTime is when the last report's HasLastingOverload expires.
@@ -157,6 +157,7 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 	l.freeCount.Store(freeCount)
 	l.isFull.Store(freeCount <= 1)
 	l.hasLongQueue.Store(response.HasLongPermitQueue)
+	l.hasRequestQueue.Store(response.HasRequestQueue)
 	now := l.table.platform.GetMonotonicTime()
 	l.answerTime.Store(int64(now))
 	var overloadEndTime time.Duration

@@ -48,6 +48,14 @@ func (c *LoopCache) HasLongQueue() bool {
 	return loop != nil && loop.hasLongQueue.Load()
 }
 
+// GetSilenceInterval returns how long a request to that loop may be unanswered before its node may have failed.
+func (c *LoopCache) GetSilenceInterval() time.Duration {
+	if loop := c.loop.Load(); loop != nil && loop.hasRequestQueue.Load() {
+		return maxSilence
+	}
+	return silenceInterval
+}
+
 // Table holds the event loops of all nodes that a client has used. Node 0 stands for
 // every unknown leader.
 type Table struct {
