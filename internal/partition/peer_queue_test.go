@@ -8,12 +8,13 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/base/eventloop"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/admission"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 func TestPeerQueueIsBoundedAndKeepsLocalMessages(t *testing.T) {
 	const nodeID, peerID = 1, 2
-	w := &worker{nodeID: nodeID, metrics: &metrics.Counters{}, replicasByID: map[uint64]*replica{1: {}}}
+	w := &worker{nodeID: nodeID, metrics: &metrics.Counters{}, replicasByID: map[uint64]*replica{1: {}}, permits: &admission.Window{}}
 	w.loop = eventloop.New(func() time.Duration { return 0 }, func() {})
 	s := &ReplicaStore{Config: Config{NodeID: nodeID, Metrics: w.metrics}, workers: []*worker{w}}
 	message := &peerpb.PeerMessage{PartitionId: 1}

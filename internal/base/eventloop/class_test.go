@@ -55,11 +55,11 @@ func TestSaturatedClassesGetTheirShares(t *testing.T) {
 		costs    [classCount]time.Duration
 		expected [classCount]float64
 	}{
-		{"all classes", [...]time.Duration{short, short, short, short}, [...]float64{0.4875, 0.25, 0.0625, 0.2}},
-		{"long callbacks", [...]time.Duration{short, long, long, long}, [...]float64{0.4875, 0.25, 0.0625, 0.2}},
-		{"new and bulk", [...]time.Duration{0, 0, short, long}, [...]float64{0, 0, 0.8, 0.2}},
-		{"started and new", [...]time.Duration{0, short, short, 0}, [...]float64{0, 0.9375, 0.0625, 0}},
-		{"only bulk", [...]time.Duration{0, 0, 0, long}, [...]float64{0, 0, 0, 1}},
+		{"all classes", [...]time.Duration{short, short, short, 0, short}, [...]float64{0.4875, 0.25, 0.0625, 0, 0.2}},
+		{"long callbacks", [...]time.Duration{short, long, long, 0, long}, [...]float64{0.4875, 0.25, 0.0625, 0, 0.2}},
+		{"new and bulk", [...]time.Duration{0, 0, short, 0, long}, [...]float64{0, 0, 0.8, 0, 0.2}},
+		{"started and new", [...]time.Duration{0, short, short, 0, 0}, [...]float64{0, 0.9375, 0.0625, 0, 0}},
+		{"only bulk", [...]time.Duration{0, 0, 0, 0, long}, [...]float64{0, 0, 0, 0, 1}},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -78,6 +78,24 @@ func TestSaturatedClassesGetTheirShares(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestLimitedSingleCallbacksYieldToLaterStartedOnes(t *testing.T) {
+	loop := newTimedLoop()
+	loop.LimitSingleCallbacks(2)
+	var actual []Class
+	for range 4 {
+		loop.Schedule(ClassSingle, func() {
+			actual, loop.time = append(actual, ClassSingle), loop.time+time.Microsecond
+			loop.Schedule(ClassStarted, func() { actual = append(actual, ClassStarted) })
+		})
+	}
+	for loop.RunTurn() != NoDeadline {
+	}
+	pair := []Class{ClassSingle, ClassSingle, ClassStarted, ClassStarted}
+	if expected := slices.Concat(pair, pair); !slices.Equal(actual, expected) {
+		t.Errorf("order is %v, expected %v", actual, expected)
 	}
 }
 
