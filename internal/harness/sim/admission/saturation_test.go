@@ -33,13 +33,20 @@ func measureLatencyAfterPause(t *testing.T, seed uint64, clientCount int) (maxLa
 	return maxLatency
 }
 
-// Expected to fail: many clients must recover from a node's pause as one client does.
-func TestKnownIssueManyClientsStayCongestedAfterPause(t *testing.T) {
+// Many clients must recover from a node's pause as one client does. That misses goodputLatency on one seed
+// in 30, since 80% of the capacity is 100 payments per second, whose arrivals vary by a tenth.
+func TestManyClientsRecoverFromPause(t *testing.T) {
 	t.Parallel()
-	sim.SearchSeedsForKnownIssue(t, 20, func(seed uint64) (isShown bool, actual any) {
-		control, latency := measureLatencyAfterPause(t, seed, 1), measureLatencyAfterPause(t, seed, manyClientCount)
-		return control <= goodputLatency && latency > goodputLatency, fmt.Sprintf("%v, and %v with one client", latency, control)
-	})
+	const seedCount, maxSlowCount = 20, 4
+	var slowLatencies []time.Duration
+	for index := range uint64(seedCount) {
+		if latency := measureLatencyAfterPause(t, *sim.FirstSeed+index, manyClientCount); latency > goodputLatency {
+			slowLatencies = append(slowLatencies, latency)
+		}
+	}
+	if len(slowLatencies) > maxSlowCount {
+		t.Errorf("latencies of %d seeds exceed %v, expected at most %d seeds: %v", len(slowLatencies), goodputLatency, maxSlowCount, slowLatencies)
+	}
 }
 
 // measureLatencyAfterCrash returns the longest latency after a leader's crash, at 60% of the capacity. Another node
