@@ -49,6 +49,7 @@ func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
 		return
 	}
 	m.sent = append(m.sent, sentRequest{connection, request.Id, request})
+	m.network.startSilenceWatch()
 }
 
 func (m *mailbox) Receive(ctx context.Context, timeout time.Duration) (Delivery, bool) {

@@ -40,6 +40,8 @@ type network struct {
 	dialContext context.Context
 	cancelDials context.CancelFunc
 	pin         *ClusterPin
+	// isWatching is set while a task runs watchSilence.
+	isWatching atomic.Bool
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*connection
@@ -97,9 +99,9 @@ func (n *network) getConnection(key connectionKey) *connection {
 		return &connection{err: net.ErrClosed}
 	}
 	if c = n.connections[key]; c == nil || c.isReplaceable.Load() {
-		c = &connection{pending: map[uint64]recipient{}, dialEnded: make(chan struct{})}
+		c = &connection{address: key.address, pending: map[uint64]recipient{}, dialEnded: make(chan struct{})}
 		n.connections[key] = c
-		go c.run(n, key.address)
+		go c.run(n)
 	}
 	return c
 }
@@ -145,6 +147,8 @@ type recipient struct {
 
 // connection is one dial and the requests that are pending on its result.
 type connection struct {
+	address string
+	silenceState
 	dialEnded chan struct{}
 	// dialErr may be read once dialEnded is closed.
 	dialErr       error
@@ -243,8 +247,8 @@ func (c *connection) cancel(id uint64) {
 }
 
 // run dials, and delivers responses until the connection fails.
-func (c *connection) run(n *network, address string) {
-	conn, err := n.dialNode(c, address)
+func (c *connection) run(n *network) {
+	conn, err := n.dialNode(c, c.address)
 	if err == nil {
 		defer conn.Close()
 		err = c.attach(conn)
@@ -256,13 +260,10 @@ func (c *connection) run(n *network, address string) {
 		return
 	}
 	conn.Flush()
-	ctx, cancel := context.WithCancel(n.dialContext)
-	defer cancel()
-	go c.watchSilence(ctx, address)
 	for {
 		response := &api.Response{}
 		if err := conn.Receive(response); err != nil {
-			c.fail(fmt.Errorf("connection to %s: %w", address, err))
+			c.fail(fmt.Errorf("connection to %s: %w", c.address, err))
 			return
 		}
 		response.Id -= conn.GetRequestIDBase()

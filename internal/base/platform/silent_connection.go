@@ -1,8 +1,9 @@
 package platform
 
 import (
-	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -21,30 +22,66 @@ const (
 	minBytesPerSecond = 64 << 10
 )
 
-// watchSilence closes the attached connection once it has received nothing for silenceTimeout
-// although a response is due. It counts intervals, so a pause of this process adds no silence.
-func (c *connection) watchSilence(ctx context.Context, address string) {
-	var (
-		silence, transferTime time.Duration
-		previousReadBytes     int64
-	)
-	for wait.Sleep(ctx, silenceCheckInterval) == nil {
-		c.mutex.Lock()
-		isResponseDue, largestBytes := c.isResponseDue, c.largestUnreadBytes
-		c.mutex.Unlock()
-		if readBytes, _ := c.conn.GetTransferredBytes(); !isResponseDue || readBytes != previousReadBytes {
-			silence, previousReadBytes = 0, readBytes
-			continue
+// silenceState belongs to the task of watchSilence.
+type silenceState struct {
+	silence, transferTime time.Duration
+	previousReadBytes     int64
+}
+
+// startSilenceWatch follows each request whose response is due.
+func (n *network) startSilenceWatch() {
+	if !n.isWatching.Load() && n.isWatching.CompareAndSwap(false, true) {
+		go n.watchSilence()
+	}
+}
+
+// watchSilence checks all connections in one wakeup per interval, and ends once no response is due.
+func (n *network) watchSilence() {
+	for wait.Sleep(n.dialContext, silenceCheckInterval) == nil {
+		for _, c := range n.listConnections() {
+			c.checkSilence()
 		}
-		switch silence += silenceCheckInterval; {
-		case silence == pingDelay:
-			transferTime = time.Duration(largestBytes) * time.Second / minBytesPerSecond
-			c.sendPing()
-		case silence >= silenceTimeout+transferTime:
-			c.fail(fmt.Errorf("connection to %s: no response for %v", address, silence))
-			c.conn.Close()
+		// A request that has seen the task running is due by now.
+		n.isWatching.Store(false)
+		if !slices.ContainsFunc(n.listConnections(), (*connection).awaitsResponse) || !n.isWatching.CompareAndSwap(false, true) {
 			return
 		}
+	}
+}
+
+func (n *network) listConnections() []*connection {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return slices.Collect(maps.Values(n.connections))
+}
+
+func (c *connection) awaitsResponse() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isResponseDue && c.err == nil
+}
+
+// checkSilence closes the attached connection once it has received nothing for silenceTimeout
+// although a response is due. It counts intervals, so a pause of this process adds no silence.
+func (c *connection) checkSilence() {
+	c.mutex.Lock()
+	conn, isResponseDue, largestBytes := c.conn, c.isResponseDue && c.err == nil, c.largestUnreadBytes
+	c.mutex.Unlock()
+	if conn == nil {
+		return
+	}
+	if readBytes, _ := conn.GetTransferredBytes(); !isResponseDue || readBytes != c.previousReadBytes {
+		c.silence, c.previousReadBytes = 0, readBytes
+		return
+	}
+	switch c.silence += silenceCheckInterval; {
+	case c.silence == pingDelay:
+		c.transferTime = time.Duration(largestBytes) * time.Second / minBytesPerSecond
+		c.sendPing()
+	case c.silence >= silenceTimeout+c.transferTime:
+		c.fail(fmt.Errorf("connection to %s: no response for %v", c.address, c.silence))
+		// Close waits for buffered requests, which must not delay the checks of other connections.
+		go conn.Close()
 	}
 }
 
