@@ -2,16 +2,28 @@ package platform
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 )
 
+const (
+	// maxReceiveTimeout keeps a deadline from overflowing.
+	maxReceiveTimeout = math.MaxInt64 / 2
+	// maxIdleTimerDelay bounds for how long the timer of a closed mailbox keeps it from being collected.
+	maxIdleTimerDelay = time.Second
+)
+
 // mailbox is the Mailbox of a network.
 type mailbox struct {
 	network *network
-	timer   *time.Timer
+	// timer sets signal at timerTime. It outlives a wait, and even the mailbox's reuse, so that it is
+	// reset about once per timeout instead of twice per response.
+	timer       *time.Timer
+	timerTime   time.Duration
+	isTimerLong bool
 	// sent lists the requests that may be pending on a connection.
 	sent []sentRequest
 	// unansweredCount is the number of sends that Receive has not returned.
@@ -33,9 +45,10 @@ type sentRequest struct {
 }
 
 var mailboxPool = sync.Pool{New: func() any {
-	timer := time.NewTimer(time.Hour)
-	timer.Stop()
-	return &mailbox{timer: timer, signal: make(chan struct{}, 1)}
+	m := &mailbox{signal: make(chan struct{}, 1)}
+	m.timer = time.AfterFunc(time.Hour, m.setSignal)
+	m.timer.Stop()
+	return m
 }}
 
 func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
@@ -56,20 +69,22 @@ func (m *mailbox) Receive(ctx context.Context, timeout time.Duration) (Delivery,
 	if delivery, ok, isWoken := m.poll(); ok || isWoken {
 		return delivery, ok
 	}
-	m.timer.Reset(timeout)
-	defer m.timer.Stop()
-	for {
+	now := time.Since(monotonicOrigin)
+	for deadline := now + min(timeout, maxReceiveTimeout); now < deadline; now = time.Since(monotonicOrigin) {
+		if m.timerTime <= now || m.timerTime > deadline {
+			m.timerTime, m.isTimerLong = deadline, deadline-now > maxIdleTimerDelay
+			m.timer.Reset(deadline - now)
+		}
 		select {
 		case <-m.signal:
 			if delivery, ok, isWoken := m.poll(); ok || isWoken {
 				return delivery, ok
 			}
-		case <-m.timer.C:
-			return Delivery{}, false
 		case <-ctx.Done():
 			return Delivery{}, false
 		}
 	}
+	return Delivery{}, false
 }
 
 // poll consumes the next delivery or, if there is none, a call of Wake.
@@ -119,6 +134,10 @@ func (m *mailbox) Close() {
 		for _, request := range m.sent {
 			request.connection.cancel(request.id)
 		}
+	}
+	if m.isTimerLong {
+		m.timerTime, m.isTimerLong = 0, false
+		m.timer.Stop()
 	}
 	clear(m.sent)
 	m.network, m.sent, m.unansweredCount, m.isWoken = nil, m.sent[:0], 0, false
