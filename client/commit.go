@@ -65,6 +65,9 @@ func (t *Txn) Commit(ctx context.Context, operations ...Operation) error {
 	switch {
 	case reason == nil:
 		t.finishCommitted()
+		for _, p := range participants {
+			p.releaseStorage()
+		}
 		return nil
 	case t.isCommitSent && t.outcome == nil:
 		err = t.forceOutcome(ctx, reason)
@@ -112,7 +115,8 @@ func (t *Txn) listParticipantIDs() []uint64 {
 }
 
 func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
-	commit := &api.Commit{
+	commit := &p.getStorage().commit
+	*commit = api.Commit{
 		Header:            t.newHeader(p),
 		Participants:      p.commitParticipants,
 		LossCounts:        t.listLossCounts(p),
@@ -128,7 +132,7 @@ func (t *Txn) sendCommit(batch *router.Batch, p *participant) {
 	for _, operation := range p.operations {
 		t.appendOperation(commit, operation)
 	}
-	p.call = router.Call{Request: &api.Request{Body: &api.Request_Commit{Commit: commit}}}
+	p.call = router.Call{Request: p.storage.wrapCommit(commit)}
 	isDistributed := len(commit.Participants) > 1
 	commit.Header.Started = commit.Header.Started || isDistributed
 	if !t.isDetached() && (!isDistributed && t.sequence == 1 || p.permit.IsRefusable()) {

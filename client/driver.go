@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -168,7 +169,9 @@ func (t *Txn) sendNextRequests(batch *router.Batch, participants ...*participant
 }
 
 func (p *participant) newStatement() *api.Statement {
-	statement := &api.Statement{Mutations: p.buffer, Keys: make([]*api.KeyRead, 0, min(len(p.reads), api.MaxPageRows))}
+	storage := p.getStorage()
+	statement := &storage.statement
+	*statement = api.Statement{Mutations: p.buffer, Keys: slices.Grow(storage.keys[:0], min(len(p.reads), api.MaxPageRows))}
 	keyBytes := 0
 	for _, read := range p.reads {
 		if len(statement.Keys) == api.MaxPageRows || keyBytes > maxReadKeyBytes {
@@ -185,7 +188,7 @@ func (p *participant) newStatement() *api.Statement {
 
 func (t *Txn) sendStatement(batch *router.Batch, p *participant, statement *api.Statement) {
 	statement.Header = t.newHeader(p)
-	p.call = router.Call{Request: &api.Request{Body: &api.Request_Statement{Statement: statement}}, Deadline: t.deadline}
+	p.call = router.Call{Request: p.storage.wrapStatement(statement), Deadline: t.deadline}
 	if !t.isStarted && !t.isCommitSent {
 		p.call.Shedding = router.ShedAlways
 	}
@@ -196,7 +199,7 @@ func (t *Txn) sendStatement(batch *router.Batch, p *participant, statement *api.
 	t.startCall(batch, p)
 }
 
-// newHeader returns the header of a new request. The number is new even if the
+// newHeader returns the header of a new request, in place of the previous one. The number is new even if the
 // request repeats a part of an earlier one, or the leader would skip its writes.
 // A detached transaction sets the number once per call.
 func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
@@ -216,7 +219,8 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 	if !t.isStarted && !t.isDetached() {
 		ageUs = max((now - t.beginTime).Microseconds(), 1)
 	}
-	return &api.TransactionHeader{
+	header := &p.getStorage().header
+	*header = api.TransactionHeader{
 		Id:              t.id[:],
 		Priority:        t.priority,
 		Epoch:           p.epoch,
@@ -238,6 +242,7 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		PermissionBoundaries:    t.permissionBoundaries,
 		SkipsStatementMarker:    t.skipsTokenReuseCheck,
 	}
+	return header
 }
 
 func (t *Txn) startCall(batch *router.Batch, p *participant) {

@@ -39,6 +39,8 @@ type participant struct {
 	permit api.Permit
 	// call is the participant's only request in flight.
 	call router.Call
+	// storage is nil before the first request.
+	storage *requestStorage
 
 	// buffer holds the writes that the partition has not acknowledged.
 	buffer []*api.Mutation

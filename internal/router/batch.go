@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -154,9 +155,12 @@ type Batch struct {
 	copyStorage                   [2]sentCopy
 }
 
-// NewBatch returns an empty batch, which the caller must close.
+var batchPool = sync.Pool{New: func() any { return &Batch{} }}
+
+// NewBatch returns an empty batch, which the caller must close once, and not use afterwards.
 func (r *Router) NewBatch() *Batch {
-	b := &Batch{router: r, mailbox: r.network.NewMailbox(), timerTime: math.MaxInt64}
+	b := batchPool.Get().(*Batch)
+	b.router, b.mailbox, b.timerTime = r, r.network.NewMailbox(), math.MaxInt64
 	b.calls, b.completed, b.copies = b.callStorage[:0], b.completedStorage[:0], b.copyStorage[:0]
 	return b
 }
@@ -168,6 +172,8 @@ func (b *Batch) Close() {
 		b.remove(b.calls[0])
 	}
 	b.mailbox.Close()
+	*b = Batch{}
+	batchPool.Put(b)
 }
 
 // IsEmpty reports whether Wait has returned every started call.
