@@ -1,9 +1,9 @@
 package workload
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
+	"strconv"
 )
 
 const (
@@ -163,7 +163,8 @@ func (g *generator) getPayeeShare(payee int) float64 {
 // formatLedgerRow returns the row that the payment inserts. Its key begins with
 // the payer's account key, and its value is "PAYEE AMOUNT padding".
 func (g *generator) formatLedgerRow(payment Payment) Row {
-	value := fmt.Appendf(make([]byte, 0, g.LedgerBytes), "%d %d ", payment.Payee, payment.Amount)
+	value := append(strconv.AppendInt(make([]byte, 0, g.LedgerBytes), int64(payment.Payee), 10), ' ')
+	value = append(strconv.AppendInt(value, payment.Amount, 10), ' ')
 	return Row{
 		Key:   ledgerID{g.StreamID, payment.Sequence}.appendTo(g.layout.FormatAccountKey(payment.Payer)),
 		Value: appendPadding(value, g.LedgerBytes, g.StreamID+payment.Sequence),

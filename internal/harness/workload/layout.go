@@ -61,9 +61,12 @@ func (l Layout) getSlot(account int) int { return account / len(l.Prefixes) }
 
 func (l Layout) getAccount(partition, slot int) int { return slot*len(l.Prefixes) + partition }
 
+var accountZeros = bytes.Repeat([]byte("0"), accountDigitCount)
+
 // FormatAccountKey returns the key of the account's balance.
 func (l Layout) FormatAccountKey(account int) []byte {
-	return fmt.Appendf(nil, "%s%0*d", l.Prefixes[l.GetPartition(account)], accountDigitCount, account)
+	digits := strconv.AppendInt(make([]byte, 0, api.MaxIntegerBytes), int64(account), 10)
+	return slices.Concat(l.Prefixes[l.GetPartition(account)], accountZeros[min(len(digits), accountDigitCount):], digits)
 }
 
 // formatOldLedgerRow returns a row that sorts after the account and its rows with a lower
@@ -85,7 +88,9 @@ func (l Layout) getKeyRange(partition int) (start, end []byte) {
 type ledgerID struct{ streamID, sequence uint64 }
 
 func (id ledgerID) appendTo(accountKey []byte) []byte {
-	return fmt.Appendf(bytes.Clone(accountKey), "/%x/%x", id.streamID, id.sequence)
+	const maxSuffixBytes = 2 * len("/ffffffffffffffff")
+	key := append(make([]byte, 0, len(accountKey)+maxSuffixBytes), accountKey...)
+	return strconv.AppendUint(append(strconv.AppendUint(append(key, '/'), id.streamID, 16), '/'), id.sequence, 16)
 }
 
 func parseLedgerID(key []byte) (id ledgerID, ok bool) {
