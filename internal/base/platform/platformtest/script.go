@@ -161,7 +161,7 @@ func (s *Script) takeStep(address string, request *api.Request) Step {
 	text := strings.TrimSuffix(address, ":1") + " " + formatRequest(request)
 	switch {
 	case len(s.steps) == 0 && s.fallback != nil:
-		return Step{Response: s.fallback(text, request)}
+		return Step{Response: s.fallback(text, proto.CloneOf(request))}
 	case len(s.steps) == 0:
 		s.t.Errorf("request is %q, expected none", text)
 	case s.steps[0].Request != text:
