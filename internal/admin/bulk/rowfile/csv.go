@@ -201,8 +201,8 @@ func (d *csvDecoder) parseRecord(fields []string) (row Row, err error) {
 		err = errors.New("the file ends within this row, as an interrupted export does; if the row is complete, add a line ending")
 	case isHeader(row.Key, row.Value) || (index < 0 || index >= len(fields)) && hasColumnNames(row.Key, row.Value):
 		err = errors.New("row repeats the header; import each file by itself, and without --no-header")
-	case d.headerFieldCount == 0 && isIgnored(fields, true):
-		err = errors.New("row declares a delimiter; import each file by itself, or add a header")
+	case (index < 0 || index >= len(fields)) && isIgnored(fields, true):
+		err = errors.New("row declares a delimiter; import each file by itself, or give a row with that key an encoding field")
 	case strings.HasPrefix(fields[0], byteOrderMark):
 		err = errors.New("row begins with a byte order mark; import each file by itself")
 	case index < 0 || index >= len(fields) || strings.TrimSpace(fields[index]) == "":

@@ -62,3 +62,16 @@ func TestMarksOfSpreadsheetsAreNoData(t *testing.T) {
 	require.Equal(t, []string{"a=1"}, actual)
 	require.ErrorContains(t, err, "line 3: row begins with a byte order mark")
 }
+
+func TestDeclaredDelimiterAfterHeaderIsRefused(t *testing.T) {
+	options := ReadOptions{Format: FormatCSV}
+	for _, content := range []string{"key;value\na;1\nsep=;\nb;2\n", "key,value,encoding\na,1,\nSEP=,\nb,2\n"} {
+		actual, err := readAll(content, options)
+		require.Equal(t, []string{"a=1"}, actual, "%q", content)
+		require.ErrorContains(t, err, "line 3: row declares a delimiter", "%q", content)
+	}
+	// An export writes the third field.
+	actual, err := readAll("key,value,encoding\nsep=,,\n", options)
+	require.NoError(t, err)
+	require.Equal(t, []string{"sep=="}, actual)
+}
