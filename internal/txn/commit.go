@@ -191,7 +191,7 @@ func (m *Manager) reportRecord(call Call, id api.TransactionID, c *transaction) 
 
 // abort ends an open transaction and releases its locks.
 func (m *Manager) abort(c *transaction, cause api.AbortCause) {
-	if c.spilledBytes > 0 {
+	if c.spilledBytes > 0 || cause == api.AbortCause_ABORT_CAUSE_TIMEOUT && m.needsExpiryRecord(c) {
 		m.logOutcome(c, c.newAbortedOutcome(cause))
 		return
 	}

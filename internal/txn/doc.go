@@ -27,8 +27,8 @@
 // therefore asks its coordinator whether it has ended. For a gateway's transaction it does so after 100 ms.
 //
 // A transaction that the leader aborts keeps its cause until the client has been told, or until its
-// timeout, since the client would rebuild a missing one. A failover loses it, so the sweeps log the aborts
-// of expired transactions that have a lease. Of the unlogged ones whose clients have been silent for 10 s,
+// timeout, since the client would rebuild a missing one. A failover loses it, so a transaction with a lease
+// expires by an abort record. Of the unlogged aborts whose clients have been silent for 10 s,
 // a partition keeps the latest 2,048, and none once its loop has used half of its
 // memory. Package lease decides when a client is silent.
 //

@@ -14,8 +14,11 @@ import (
 const maxAbandonedAbortCount = 2048
 
 // maxLoggedExpiryCount bounds the aborts that one sweep of a partition logs, so that those of a
-// crashed client do not delay commits.
-const maxLoggedExpiryCount = 128
+// crashed client do not delay commits. The others stay open until the next sweep, which follows after expiryInterval.
+const (
+	maxLoggedExpiryCount = 128
+	expiryInterval       = 100 * time.Millisecond
+)
 
 func (m *Manager) findTransaction(id api.TransactionID) *transaction { return m.transactionsByID[id] }
 
@@ -116,26 +119,46 @@ func (m *Manager) sweepTransactions() {
 	}
 	expired = append(expired, m.selectExcessAborts(abandoned)...)
 	m.resolver.SweepPrepared(unresolved)
+	recordCount := 0
 	for _, c := range expired {
 		if c.state == stateAborted {
 			m.discardTransaction(c)
-		} else {
-			m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
+			continue
 		}
+		if m.needsExpiryRecord(c) {
+			if recordCount++; recordCount > maxLoggedExpiryCount {
+				continue
+			}
+		}
+		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 	}
-	m.logExpiries(slices.Concat(expired, unlogged))
+	if recordCount > maxLoggedExpiryCount {
+		m.Loop.After(expiryInterval, m.leader.RequestSweep)
+	}
+	m.logExpiries(slices.Concat(expired, unlogged), max(maxLoggedExpiryCount-recordCount, 0))
 	m.runWoken()
 }
 
-// logExpiries logs the aborts of those candidates whose clients would rebuild them, and so
+// mayLogExpiry keeps the rest of the disk's reserve for the deletes that end a shortage.
+func (m *Manager) mayLogExpiry() bool {
+	return m.disk.getDiskShortage().State != api.DiskState_DISK_STATE_EXHAUSTED
+}
+
+// needsExpiryRecord reports whether the client of c could rebuild it after a failover, since its timeout has not passed.
+//
+// Invariant: such a transaction expires only by its record, which precedes all entries that use its locks.
+func (m *Manager) needsExpiryRecord(c *transaction) bool {
+	return c.leaseKey.HasSession() && m.Loop.Now() < c.deadline && m.mayLogExpiry()
+}
+
+// logExpiries logs up to maxCount aborts of those candidates whose clients would rebuild them, and so
 // commit them, once a failover has lost the aborted context.
-func (m *Manager) logExpiries(candidates []*transaction) {
+func (m *Manager) logExpiries(candidates []*transaction, maxCount int) {
 	candidates = slices.DeleteFunc(candidates, func(c *transaction) bool { return c.state != stateAborted || !c.leaseKey.HasSession() })
-	// The rest of the reserve is for the deletes that end the shortage.
-	if len(candidates) == 0 || m.disk.getDiskShortage().State == api.DiskState_DISK_STATE_EXHAUSTED {
+	if len(candidates) == 0 || !m.mayLogExpiry() {
 		return
 	}
-	for _, c := range candidates[:min(len(candidates), maxLoggedExpiryCount)] {
+	for _, c := range candidates[:min(len(candidates), maxCount)] {
 		m.logOutcome(c, c.newAbortedOutcome(c.abortCause))
 	}
 }
