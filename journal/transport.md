@@ -43,7 +43,7 @@ The price is that nodes more than 700 ms apart cannot connect. A timeout is not 
 
 A node must receive nothing from a peer's old process after it has heard from the new one. Incarnations are random, since neither a clock nor a disk can be trusted to order them. Taking the last handshake as the newest is wrong: a dead process's connection can wait in the accept queue of a paused node, and would evict its successor. So a connection counts only from its first message. A dialer sends one only after the reply, which proves that it was alive at the reply, so the order of replies is the order of processes.
 
-Each connection carries messages in one direction. Sharing one between both would let acknowledgements travel with data; that was not measured. It would need a tie-break between simultaneous dials, and a proxy could no longer cut one direction.
+Each connection carries messages in one direction. Sharing one between both would let acknowledgements travel with data; that was not measured. It would need a tie-break between simultaneous dials, and a proxy could no longer cut one direction. The answers to appends later took the connection of those; see [packets.md](packets.md).
 
 ## In a whole cluster
 
