@@ -40,6 +40,8 @@ type leader struct {
 	gate          copyGate
 
 	replicator replication.Replicator
+	// catchUpStartTime is promotionLead after the latest return of a dead follower.
+	catchUpStartTime time.Duration
 	// sampledIndex is the log's last one at the previous sampleCommitDelay.
 	sampledIndex uint64
 	// announcesCommit sends the commit index at once, not with the next entry.

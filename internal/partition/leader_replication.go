@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
@@ -9,6 +10,10 @@ import (
 	"github.com/handoffdb/handoffdb/internal/partition/replication"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
+
+// promotionLead is how long the backlog of a returned node waits, so that the recoveries and promotions
+// of its other replicas do not queue behind it. Until those end, their partitions tolerate no failure.
+const promotionLead = 100 * time.Millisecond
 
 func (l *leader) getFollower(nodeID uint64) *replication.Follower {
 	return l.replicator.GetFollower(nodeID)
@@ -40,6 +45,8 @@ func (l *leader) GetSendPolicy(nodeID uint64) replication.SendPolicy {
 	case !peer.IsReachable:
 		return replication.PolicyUnreachable
 	case l.switcher.IsWithheldFrom(nodeID), peer.IsCongested && !l.needsFollower(nodeID):
+		return replication.PolicyWithheld
+	case l.replica.lagging.Contains(nodeID) && l.worker.loop.Now() < l.catchUpStartTime && !l.needsFollower(nodeID):
 		return replication.PolicyWithheld
 	case (l.isChangingMembership || l.manager == nil) && !l.replica.descriptor.HasVoter(nodeID):
 		// Invariant: a learner receives its promotion only once that is committed.
@@ -174,7 +181,9 @@ func (l *leader) handleViewChange(previous liveness.View) {
 	view := l.worker.view
 	l.visitFollowers(func(f *replication.Follower) {
 		if view[f.NodeID].IsReachable && view[f.NodeID] != previous[f.NodeID] {
-			f.RecordReturn(l.worker.loop.Now())
+			if f.RecordReturn(l.worker.loop.Now()); previous[f.NodeID].IsDead {
+				l.catchUpStartTime = l.worker.loop.Now() + promotionLead
+			}
 			if previous[f.NodeID].IsDead && f.NodeID == l.findStoppedVoter() && !f.HasCaughtUp(l.replica.log) {
 				l.addLaggingVoter(f.NodeID)
 			}
