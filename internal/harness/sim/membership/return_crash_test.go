@@ -122,15 +122,18 @@ func TestPartitionsResumeAfterCrashRightAfterReturn(t *testing.T) {
 	}
 }
 
-// Expected to fail: a returning replica must be a voter after promotionDuration with every seed. About 2% of them miss that.
-func TestKnownIssuePromotionQueuesBehindBacklog(t *testing.T) {
+// A returning replica must be a voter after promotionDuration with every seed. Behind its backlog, about 2% of them missed that.
+func TestPromotionDoesNotQueueBehindBacklog(t *testing.T) {
 	t.Parallel()
-	sim.SearchKnownIssue(t, 2000, sim.NewCatchUpConfig(), func(s *sim.Script) (isShown bool, actual any) {
-		defer s.Network.RemoveFilter(endAbsenceWithBacklog(s, pauseMachine, splitTwice))
-		startTime := s.Now
-		isShown = waitForQueuedPromotions(s)
-		return isShown, promotionDuration + s.Now - startTime
-	})
+	for seed := range uint64(100) {
+		failure := sim.RunScriptSeed(*sim.FirstSeed+seed, sim.GetTraceWriter(), sim.NewCatchUpConfig(), func(s *sim.Script) {
+			defer s.Network.RemoveFilter(endAbsenceWithBacklog(s, pauseMachine, splitTwice))
+			s.Require(!waitForQueuedPromotions(s), "node 3 was no voter after %v", promotionDuration)
+		}).Failure
+		if failure != nil {
+			t.Errorf("seed %d failed %v", *sim.FirstSeed+seed, failure)
+		}
+	}
 }
 
 func TestVoterBehindBlockedParentGivesReasonAndAllowsNoDrain(t *testing.T) {
