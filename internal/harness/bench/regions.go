@@ -27,6 +27,9 @@ const (
 	preferencePollInterval = 500 * time.Millisecond
 	// flapInterval is how long a flapping link stays cut, and then healed. It exceeds a failover.
 	flapInterval = time.Second
+	// cutLead is how long the phase of the blackhole precedes its cut. A payment belongs to the phase of its
+	// arrival, and those in flight at the cut are the slowest.
+	cutLead = 250 * time.Millisecond
 )
 
 // CityZones are the zones of the cities layout.
@@ -275,7 +278,9 @@ func (r *regionsRun) measurePreference(ctx context.Context, startTime time.Time)
 func (r *regionsRun) disconnectRegion(ctx context.Context) error {
 	var startTime time.Time
 	err := r.runWithOpenPayments(ctx, r.application.store, func() error {
-		startTime = r.startPhase("blackhole")
+		r.startPhase("blackhole")
+		time.Sleep(cutLead)
+		startTime = time.Now()
 		r.links.SetConnected(false, "a", "b", "c")
 		defer r.application.excludeRegionA()
 		return wait.Sleep(ctx, r.ResubmitDelay)
