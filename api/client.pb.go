@@ -440,6 +440,8 @@ type Request struct {
 	AdmissionWaitUs int64 `protobuf:"varint,70,opt,name=admission_wait_us,json=admissionWaitUs,proto3" json:"admission_wait_us,omitempty"`
 	// With Statement or Commit: the transaction has sent no other request, so it holds no lock while this one is queued.
 	IsSingle bool `protobuf:"varint,71,opt,name=is_single,json=isSingle,proto3" json:"is_single,omitempty"`
+	// With Unpin: a Pin of the snapshot may still be in transit, so the partition refuses all later ones.
+	FencesPins bool `protobuf:"varint,801,opt,name=fences_pins,json=fencesPins,proto3" json:"fences_pins,omitempty"`
 	// The request is batch work, which gets a lower share of a busy loop.
 	IsBatch bool `protobuf:"varint,610,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	// With Commit, or a Statement that may follow one: how long ago the transaction's first Commit was
@@ -584,6 +586,13 @@ func (x *Request) GetAdmissionWaitUs() int64 {
 func (x *Request) GetIsSingle() bool {
 	if x != nil {
 		return x.IsSingle
+	}
+	return false
+}
+
+func (x *Request) GetFencesPins() bool {
+	if x != nil {
+		return x.FencesPins
 	}
 	return false
 }
@@ -1312,8 +1321,10 @@ type Response struct {
 	WallTime int64 `protobuf:"varint,730,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// In response to a Drain that had no effect: the Drain.version that the node expects.
 	NextDrainVersion uint64 `protobuf:"varint,800,opt,name=next_drain_version,json=nextDrainVersion,proto3" json:"next_drain_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In response to a TransferLeader or MoveReplica that had no effect: route has the expected term and generation.
+	IsOutdated    bool `protobuf:"varint,801,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1603,6 +1614,13 @@ func (x *Response) GetNextDrainVersion() uint64 {
 		return x.NextDrainVersion
 	}
 	return 0
+}
+
+func (x *Response) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
 }
 
 // Lets a client choose IDs that are not expired, after a clock that was ahead has been corrected.
@@ -3464,8 +3482,10 @@ func (*Locate) Descriptor() ([]byte, []int) {
 // Answered with route once node_id leads the partition. The old leader answers
 // NOT_LEADER when it steps down; the resent request succeeds on the new one.
 type TransferLeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// If not 0, the leader of another term starts no switch, and answers with is_outdated.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3503,6 +3523,13 @@ func (*TransferLeader) Descriptor() ([]byte, []int) {
 func (x *TransferLeader) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *TransferLeader) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -3569,6 +3596,8 @@ type MoveReplica struct {
 	ToNodeId   uint64                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// With only one of the above: a second node that gains or loses a replica in the same Resize. Needs format version 5.
 	PartnerNodeId uint64 `protobuf:"varint,3,opt,name=partner_node_id,json=partnerNodeId,proto3" json:"partner_node_id,omitempty"`
+	// If not 0, a partition with another Descriptor.generation starts no move, and answers with is_outdated.
+	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3620,6 +3649,13 @@ func (x *MoveReplica) GetToNodeId() uint64 {
 func (x *MoveReplica) GetPartnerNodeId() uint64 {
 	if x != nil {
 		return x.PartnerNodeId
+	}
+	return 0
+}
+
+func (x *MoveReplica) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -4140,7 +4176,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rarchive.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xf5\x15\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\x97\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -4151,7 +4187,9 @@ const file_client_proto_rawDesc = "" +
 	"\x12restore_generation\x18\xaa\x01 \x01(\x04R\x11restoreGeneration\x12)\n" +
 	"\x06permit\x18< \x01(\x0e2\x11.handoffdb.PermitR\x06permit\x12*\n" +
 	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1b\n" +
-	"\tis_single\x18G \x01(\bR\bisSingle\x12\x1a\n" +
+	"\tis_single\x18G \x01(\bR\bisSingle\x12 \n" +
+	"\vfences_pins\x18\xa1\x06 \x01(\bR\n" +
+	"fencesPins\x12\x1a\n" +
 	"\bis_batch\x18\xe2\x04 \x01(\bR\aisBatch\x12*\n" +
 	"\x11first_copy_age_ms\x18\xbe\x01 \x01(\rR\x0efirstCopyAgeMs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
@@ -4205,7 +4243,7 @@ const file_client_proto_rawDesc = "" +
 	"renewLease\x126\n" +
 	"\n" +
 	"get_digest\x18\x8b\x05 \x01(\v2\x14.handoffdb.GetDigestH\x00R\tgetDigestB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xd8\r\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xfa\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -4248,7 +4286,9 @@ const file_client_proto_rawDesc = "" +
 	"\ris_subscribed\x18\xd8\x04 \x01(\bR\fisSubscribed\x121\n" +
 	"\x06digest\x18\x8a\x05 \x01(\v2\x18.handoffdb.ReplicaDigestR\x06digest\x12\x1c\n" +
 	"\twall_time\x18\xda\x05 \x01(\x03R\bwallTime\x12-\n" +
-	"\x12next_drain_version\x18\xa0\x06 \x01(\x04R\x10nextDrainVersion\"J\n" +
+	"\x12next_drain_version\x18\xa0\x06 \x01(\x04R\x10nextDrainVersion\x12 \n" +
+	"\vis_outdated\x18\xa1\x06 \x01(\bR\n" +
+	"isOutdated\"J\n" +
 	"\vExpiryBound\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -4408,18 +4448,22 @@ const file_client_proto_rawDesc = "" +
 	"\x05Unpin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\"\b\n" +
-	"\x06Locate\")\n" +
+	"\x06Locate\"=\n" +
 	"\x0eTransferLeader\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"4\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"4\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
-	"\bchild_id\x18\x02 \x01(\x04R\achildId\"u\n" +
+	"\bchild_id\x18\x02 \x01(\x04R\achildId\"\x95\x01\n" +
 	"\vMoveReplica\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12&\n" +
-	"\x0fpartner_node_id\x18\x03 \x01(\x04R\rpartnerNodeId\"(\n" +
+	"\x0fpartner_node_id\x18\x03 \x01(\x04R\rpartnerNodeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"(\n" +
 	"\x10ListTransactions\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"4\n" +
 	"\rResolveAbsent\x12#\n" +

@@ -63,6 +63,7 @@ func (c *Client) CloseDetachedSnapshot(ctx context.Context, token SnapshotToken)
 	if s.pins.Spans, err = c.router.LookupRange(ctx, state.PinnedStart, state.PinnedEnd, 0); err != nil {
 		return convertResponseError(err)
 	}
+	s.pins.MarkShared()
 	s.Close()
 	return nil
 }

@@ -19,11 +19,4 @@ The scenario makes one call at a time, so it knows the exact state. It records t
 
 Each of six planted bugs, which take out the fixes one at a time, is found within three seeds. 2,000 seeds pass with the fixes. The first runs found that the new fence of drains restarted at 0 with the process.
 
-## Open
-
-Declaring the types showed three without a fence. None can change a row or an answer. Each has an expected-failure test.
-
-| Request | A late copy | Why it is open |
-|---|---|---|
-| `Pin` | Pins a closed snapshot again, until its timeout | A stored list of closed IDs would grow the state that every flush writes. A short one in memory would last milliseconds under many scans |
-| `TransferLeader`, `MoveReplica` | Repeats a switch or move that has been undone | They need the sender's term or generation. The leader still checks that the change is safe, and the controller rebalances. Not attempted |
+Declaring the types showed three without a fence: `Pin`, `TransferLeader` and `MoveReplica`. They [have one now](bugs/late-copy-repeats-switch-move-or-pin.md).

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
@@ -116,9 +118,8 @@ func (a *Admin) LocatePartition(ctx context.Context, partitionID uint64) (*api.R
 
 // TransferLeader returns once nodeID serves as the partition's leader.
 func (a *Admin) TransferLeader(ctx context.Context, partitionID, nodeID uint64) (*api.Route, error) {
-	return a.callForRoute(ctx, &api.Request{
-		PartitionId: partitionID,
-		Body:        &api.Request_TransferLeader{TransferLeader: &api.TransferLeader{NodeId: nodeID}},
+	return a.callWithFence(ctx, partitionID, func(route *api.Route) *api.Request {
+		return &api.Request{Body: &api.Request_TransferLeader{TransferLeader: &api.TransferLeader{NodeId: nodeID, Term: max(route.GetTerm(), 1)}}}
 	})
 }
 
@@ -189,7 +190,11 @@ func (a *Admin) RequestMove(ctx context.Context, partitionID, fromNodeID, toNode
 
 // RequestReplicaChange is RequestMove for any kind of move.
 func (a *Admin) RequestReplicaChange(ctx context.Context, partitionID uint64, move *api.MoveReplica) (*api.Route, error) {
-	return a.callForRoute(ctx, &api.Request{PartitionId: partitionID, Body: &api.Request_MoveReplica{MoveReplica: move}})
+	return a.callWithFence(ctx, partitionID, func(route *api.Route) *api.Request {
+		fenced := proto.CloneOf(move)
+		fenced.Generation = max(route.GetPartition().GetGeneration(), 1)
+		return &api.Request{Body: &api.Request_MoveReplica{MoveReplica: fenced}}
+	})
 }
 
 // WaitForMove returns once the partition has no replica on fromNodeID, and a voter
@@ -211,11 +216,27 @@ func (a *Admin) WaitForMove(ctx context.Context, partitionID, fromNodeID, toNode
 }
 
 func (a *Admin) callForRoute(ctx context.Context, request *api.Request) (*api.Route, error) {
+	response, err := a.callPartition(ctx, request)
+	return response.GetRoute(), err
+}
+
+// callWithFence builds a request for the cached route, and again for the leader's route while it is outdated.
+func (a *Admin) callWithFence(ctx context.Context, partitionID uint64, newRequest func(*api.Route) *api.Request) (*api.Route, error) {
+	for route := a.router.GetRoute(partitionID); ; {
+		request := newRequest(route)
+		request.PartitionId = partitionID
+		response, err := a.callPartition(ctx, request)
+		if route = response.GetRoute(); !response.GetIsOutdated() {
+			return route, err
+		}
+	}
+}
+
+func (a *Admin) callPartition(ctx context.Context, request *api.Request) (*api.Response, error) {
 	if request.PartitionId == 0 {
 		return nil, errors.New("partition ID is 0, expected a positive number")
 	}
-	response, err := a.router.Call(ctx, request, 0)
-	return response.GetRoute(), err
+	return a.router.Call(ctx, request, 0)
 }
 
 // VisitLeaders sends request to every user partition that has a leader. It skips the others,

@@ -64,7 +64,7 @@ func (l *leader) handleTransferLeader(c *call, targetID uint64) {
 	if targetID == l.worker.nodeID {
 		l.isAccidental = false
 		l.respondWithRoute(c)
-	} else {
+	} else if !l.rejectIfOutdated(c, c.request.GetTransferLeader().Term, l.replica.log.Term) {
 		l.switcher.RequestSwitch(c, targetID)
 	}
 }

@@ -94,6 +94,7 @@ func (l *leader) handleMoveReplica(c *call, move *api.MoveReplica) {
 		refuseCall(c, "%v", err)
 	case change.Kind == membership.NoChange:
 		l.respondWithRoute(c)
+	case l.rejectIfOutdated(c, move.Generation, r.descriptor.Generation):
 	case change.Kind == membership.AddLearner && !r.rejoin.CanAddReplica(change.NodeID):
 		refuseCall(c, "node %d is the only voter of partition %d: restart it with a --join that lists %s", w.nodeID, r.id, w.directory.GetNode(change.NodeID).GetAddress())
 	default:

@@ -85,6 +85,8 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.History.applyPinOpening(body.PinOpening)
 	case *logpb.Command_Unpin:
 		p.History.applyUnpin(body.Unpin.SnapshotId)
+	case *logpb.Command_FencedUnpin:
+		p.History.applyFencedUnpin(body.FencedUnpin.SnapshotId)
 	case *logpb.Command_PinTimers:
 		p.History.applyPinTimers(body.PinTimers, now)
 	case *logpb.Command_Cut:
@@ -179,6 +181,7 @@ func (p *Partition) applySplit(split *api.Split, now time.Duration) *api.Descrip
 	state.Restore, state.LostBefore = p.State.Restore, p.State.LostBefore
 	state.Pins, state.InheritedFrom = append(state.Pins, p.State.Pins...), inheritedFrom
 	state.NamedPins = p.State.NamedPins
+	state.ClosedSnapshotIds = append(state.ClosedSnapshotIds, p.State.ClosedSnapshotIds...)
 	state.ChangeLog = p.Changes.ApplySplit(child)
 	childPartition := p.store.newPartition(state, now)
 	p.Handoff.passToChild(&childPartition.Handoff)

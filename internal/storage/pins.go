@@ -17,6 +17,8 @@ const (
 	pinTimerCount       = 8
 	minPinTimerInterval = time.Second
 	maxPinTimerInterval = time.Minute
+	// maxClosedSnapshotCount is the number of later fenced unpins by which a copy of a pin may be delayed.
+	maxClosedSnapshotCount = 128
 )
 
 // getLoggedRemainder returns the remaining time of pin as of its latest entry.
@@ -118,6 +120,12 @@ func (h *History) applyUnpin(snapshotID uint64) {
 	if isLowest && len(h.state.UndoCursor) == 0 || !h.KeepsUndoRecords() {
 		h.restartUndoTrim()
 	}
+}
+
+func (h *History) applyFencedUnpin(snapshotID uint64) {
+	h.applyUnpin(snapshotID)
+	ids := h.state.ClosedSnapshotIds
+	h.state.ClosedSnapshotIds = append(ids[max(len(ids)+1-maxClosedSnapshotCount, 0):], snapshotID)
 }
 
 // applyCut keeps the lowest timestamp of a pin's cuts, since a later attempt may have failed elsewhere.

@@ -3,6 +3,7 @@ package txnclient
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -23,6 +24,25 @@ type Pins struct {
 
 	// stopRenewal is nil unless the pins are renewed in the background.
 	stopRenewal context.CancelFunc
+	// unansweredCount counts the rounds of pins of which a request may still be in transit.
+	unansweredCount atomic.Int64
+}
+
+// MarkShared declares that another client may have a pin of the snapshot in transit.
+func (p *Pins) MarkShared() { p.unansweredCount.Add(1) }
+
+// sendPins is router.VisitSpans for a pin or a renewal.
+func (p *Pins) sendPins(ctx context.Context, spans []*api.Descriptor, request *api.Request, callTimeout time.Duration, visit func(*router.Call) error) error {
+	p.unansweredCount.Add(1)
+	isAnswered := true
+	err := p.Cluster.Router.VisitSpans(ctx, spans, p.Bounds.Start, p.Bounds.End, request, callTimeout, func(call *router.Call) error {
+		isAnswered = isAnswered && call.Err == nil && !call.MayHaveExecutedOtherCopy()
+		return visit(call)
+	})
+	if err == nil && isAnswered {
+		p.unansweredCount.Add(-1)
+	}
+	return err
 }
 
 // PinRange sets Spans, pins their partitions and returns the snapshot's timestamp. If isRenewed,
@@ -54,7 +74,7 @@ func (p *Pins) PinRange(ctx context.Context, isRenewed bool) (timestamp int64, e
 func (p *Pins) pinPartitions(ctx context.Context) (minClock, maxClock int64, err error) {
 	minClock = math.MaxInt64
 	cutTimestamp := int64(math.MaxInt64)
-	err = p.Cluster.Router.VisitRange(ctx, p.Bounds.Start, p.Bounds.End, p.newPinRequest(), 0, func(call *router.Call) error {
+	err = p.sendPins(ctx, p.Spans, p.newPinRequest(), 0, func(call *router.Call) error {
 		clock := call.Response.GetTimestamp()
 		minClock, maxClock = min(minClock, clock), max(maxClock, clock)
 		if call.Response.GetCutReply().GetAccepted() {

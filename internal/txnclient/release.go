@@ -73,7 +73,7 @@ type Release struct {
 	startTime time.Duration
 	// The contexts or pins have expired by the monotonic time Deadline.
 	Deadline time.Duration
-	// NeedsAbortRecord is set if a first statement may still be in transit.
+	// NeedsAbortRecord is set if a first statement, or a pin, may still be in transit.
 	NeedsAbortRecord bool
 	// IsLeased is set if the lease ends an open context anyway.
 	IsLeased bool
@@ -100,10 +100,12 @@ func NewReleaser(cluster Cluster) *Releaser {
 // ReleasePins sends an Unpin to the partitions of pins, and repeats it. It does not block.
 func (r *Releaser) ReleasePins(pins *Pins) {
 	unpin, now := newUnpinRequest(pins.SnapshotID), r.cluster.Platform.GetMonotonicTime()
+	unpin.FencesPins = pins.unansweredCount.Load() > 0
 	for index, span := range pins.Spans {
 		r.cluster.Router.SendOneWayToRange(span.Start, span.End, unpin)
 		r.AddRelease(span, Release{
 			snapshotID: pins.SnapshotID, startTime: now + time.Duration(len(pins.Spans)+index)*unpinSpacing, Deadline: now + pins.Timeout,
+			NeedsAbortRecord: unpin.FencesPins,
 		})
 	}
 }
@@ -221,7 +223,7 @@ func (b *releaseBatch) removeExpired(now time.Duration) (removedCount int) {
 func (b *releaseBatch) newRequest() *api.Request {
 	request := &api.Request{PartitionId: b.span.Id, RangeGeneration: b.span.RangeGeneration}
 	if snapshotID := b.releases[0].snapshotID; snapshotID != 0 {
-		request.Body = newUnpinRequest(snapshotID).Body
+		request.Body, request.FencesPins = newUnpinRequest(snapshotID).Body, b.releases[0].NeedsAbortRecord
 		return request
 	}
 	body := &api.Release{}

@@ -32,7 +32,7 @@ func (p *Pins) startRenewal(ctx context.Context) {
 				}
 				c.Platform.Go(func() {
 					// If a pin expires, the reads of its partition fail.
-					_ = c.Router.VisitSpans(ctx, chunk, p.Bounds.Start, p.Bounds.End, p.newRenewalRequest(), min(interval, pinRenewalTimeout), func(*router.Call) error { return nil })
+					_ = p.sendPins(ctx, chunk, p.newRenewalRequest(), min(interval, pinRenewalTimeout), func(*router.Call) error { return nil })
 				})
 			}
 			if currentSpans, err := c.Router.LookupRange(ctx, p.Bounds.Start, p.Bounds.End, c.Platform.GetMonotonicTime()+interval); err == nil {
@@ -54,7 +54,11 @@ func (p *Pins) RenewPins(ctx context.Context) error {
 	if len(p.Spans) == 0 {
 		return nil
 	}
-	return p.Cluster.Router.VisitRange(ctx, p.Bounds.Start, p.Bounds.End, p.newRenewalRequest(), 0, func(call *router.Call) error { return call.Err })
+	spans, err := p.Cluster.Router.LookupRange(ctx, p.Bounds.Start, p.Bounds.End, 0)
+	if err != nil {
+		return err
+	}
+	return p.sendPins(ctx, spans, p.newRenewalRequest(), 0, func(call *router.Call) error { return call.Err })
 }
 
 // newRenewalRequest names an empty range, so the pin waits for no writer and starts no cut.

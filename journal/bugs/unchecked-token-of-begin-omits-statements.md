@@ -17,4 +17,6 @@ The Java client sets the flag, and by reading cannot reuse a token. `Route` give
 | Another node hears of the statement before its answer | The round trip that the flag exists to save. This is the default |
 | Refuse every unchecked token from before a failover or older than a timeout | Failovers abort one-shot transactions too. `Begin` must learn the leader's term, which handoffs and splits must pass on. Not built |
 
+**The second fix, examined.** It cannot use the start time in the ID: a failover after a closed connection is faster than the 500 ms by which two clamped clocks may differ, and a margin would refuse every new transaction for that long. With a term in the token, the token of a Java route, which serves for a minute, is stale after each failover. Every transaction that the client has derived from it and that reaches the new leader would be refused, and would need a `Begin` that asks that leader. A context that has timed out needs a rule of its own. So callers that keep the flag's condition would pay at every failover for those that break it, and those that cannot keep it already have the default. It was not built.
+
 **Test.** `TestKnownIssueUncheckedTokenOfBeginOmitsStatementsAfterFailover`.

@@ -41,6 +41,9 @@ const OwnerTags Feature = 4
 // SessionLeases puts the session in prepare records and status queries, and adds subscriptions to records.
 const SessionLeases Feature = 4
 
+// PinFences keeps the IDs of closed snapshots whose pins may be in transit.
+const PinFences Feature = 5
+
 // RaftFrames sends the usual Raft messages of all partitions to a node in one peer message.
 const RaftFrames Feature = 4
 

@@ -90,6 +90,7 @@ type Command struct {
 	//	*Command_Split
 	//	*Command_Pin
 	//	*Command_Unpin
+	//	*Command_FencedUnpin
 	//	*Command_AdvanceClock
 	//	*Command_RetentionTick
 	//	*Command_PurgeOutcomes
@@ -228,6 +229,15 @@ func (x *Command) GetUnpin() *api.Unpin {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Unpin); ok {
 			return x.Unpin
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFencedUnpin() *api.Unpin {
+	if x != nil {
+		if x, ok := x.Body.(*Command_FencedUnpin); ok {
+			return x.FencedUnpin
 		}
 	}
 	return nil
@@ -457,6 +467,11 @@ type Command_Unpin struct {
 	Unpin *api.Unpin `protobuf:"bytes,9,opt,name=unpin,proto3,oneof"`
 }
 
+type Command_FencedUnpin struct {
+	// Like unpin, and adds the snapshot to PartitionState.closed_snapshot_ids. Needs format version 5.
+	FencedUnpin *api.Unpin `protobuf:"bytes,58,opt,name=fenced_unpin,json=fencedUnpin,proto3,oneof"`
+}
+
 type Command_AdvanceClock struct {
 	AdvanceClock int64 `protobuf:"varint,10,opt,name=advance_clock,json=advanceClock,proto3,oneof"`
 }
@@ -569,6 +584,8 @@ func (*Command_Split) isCommand_Body() {}
 func (*Command_Pin) isCommand_Body() {}
 
 func (*Command_Unpin) isCommand_Body() {}
+
+func (*Command_FencedUnpin) isCommand_Body() {}
 
 func (*Command_AdvanceClock) isCommand_Body() {}
 
@@ -1749,9 +1766,11 @@ type PartitionState struct {
 	// Only in the metadata partition.
 	SnapshotCatalog *api.SnapshotCatalog `protobuf:"bytes,680,opt,name=snapshot_catalog,json=snapshotCatalog,proto3" json:"snapshot_catalog,omitempty"`
 	// The named snapshots that a user partition has pinned, without their names, and the version of its latest catalog.
-	NamedPins     *api.SnapshotCatalog `protobuf:"bytes,681,opt,name=named_pins,json=namedPins,proto3" json:"named_pins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NamedPins *api.SnapshotCatalog `protobuf:"bytes,681,opt,name=named_pins,json=namedPins,proto3" json:"named_pins,omitempty"`
+	// The latest snapshots that were closed while a Pin may have been in transit, oldest first. Needs format version 5.
+	ClosedSnapshotIds []uint64 `protobuf:"fixed64,58,rep,packed,name=closed_snapshot_ids,json=closedSnapshotIds,proto3" json:"closed_snapshot_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionState) Reset() {
@@ -1955,6 +1974,13 @@ func (x *PartitionState) GetSnapshotCatalog() *api.SnapshotCatalog {
 func (x *PartitionState) GetNamedPins() *api.SnapshotCatalog {
 	if x != nil {
 		return x.NamedPins
+	}
+	return nil
+}
+
+func (x *PartitionState) GetClosedSnapshotIds() []uint64 {
+	if x != nil {
+		return x.ClosedSnapshotIds
 	}
 	return nil
 }
@@ -2493,7 +2519,7 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\n" +
-	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xe6\v\n" +
+	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\x9d\f\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2503,7 +2529,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\ahandoff\x18\x06 \x01(\v2\x17.handoffdb.HandoffChunkH\x00R\ahandoff\x12(\n" +
 	"\x05split\x18\a \x01(\v2\x10.handoffdb.SplitH\x00R\x05split\x12\"\n" +
 	"\x03pin\x18\b \x01(\v2\x0e.handoffdb.PinH\x00R\x03pin\x12(\n" +
-	"\x05unpin\x18\t \x01(\v2\x10.handoffdb.UnpinH\x00R\x05unpin\x12%\n" +
+	"\x05unpin\x18\t \x01(\v2\x10.handoffdb.UnpinH\x00R\x05unpin\x125\n" +
+	"\ffenced_unpin\x18: \x01(\v2\x10.handoffdb.UnpinH\x00R\vfencedUnpin\x12%\n" +
 	"\radvance_clock\x18\n" +
 	" \x01(\x03H\x00R\fadvanceClock\x12A\n" +
 	"\x0eretention_tick\x18\v \x01(\v2\x18.handoffdb.RetentionTickH\x00R\rretentionTick\x12'\n" +
@@ -2619,7 +2646,7 @@ const file_logpb_log_proto_rawDesc = "" +
 	"snapshotId\x12-\n" +
 	"\x12reported_timestamp\x18\x02 \x01(\x03R\x11reportedTimestamp\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xaa\t\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xda\t\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -2651,7 +2678,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"change_log\x18\xff\x03 \x01(\v2\x19.handoffdb.ChangeLogStateR\tchangeLog\x12F\n" +
 	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\x0fsnapshotCatalog\x12:\n" +
 	"\n" +
-	"named_pins\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\tnamedPins\"M\n" +
+	"named_pins\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\tnamedPins\x12.\n" +
+	"\x13closed_snapshot_ids\x18: \x03(\x06R\x11closedSnapshotIds\"M\n" +
 	"\n" +
 	"SplitPoint\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12)\n" +
@@ -2775,55 +2803,56 @@ var file_logpb_log_proto_depIdxs = []int32{
 	25, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
 	26, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
 	27, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
-	9,  // 8: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	28, // 9: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
-	3,  // 10: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
-	10, // 11: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	29, // 12: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
-	16, // 13: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
-	26, // 14: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
-	15, // 15: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
-	30, // 16: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
-	31, // 17: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
-	32, // 18: handoffdb.Command.clock_gap:type_name -> handoffdb.ClockGap
-	33, // 19: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	33, // 20: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
-	34, // 21: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	2,  // 22: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	35, // 23: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	34, // 24: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	2,  // 25: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	36, // 26: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	0,  // 27: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
-	37, // 28: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
-	4,  // 29: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	7,  // 30: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	6,  // 31: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	7,  // 32: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
-	24, // 33: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	38, // 34: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	26, // 35: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	26, // 36: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	39, // 37: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	12, // 38: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
-	14, // 39: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	11, // 40: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	28, // 41: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	19, // 42: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	19, // 43: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	18, // 44: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	30, // 45: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
-	40, // 46: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
-	33, // 47: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	33, // 48: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
-	20, // 49: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	41, // 50: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	21, // 51: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	27, // 8: handoffdb.Command.fenced_unpin:type_name -> handoffdb.Unpin
+	9,  // 9: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
+	28, // 10: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	3,  // 11: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
+	10, // 12: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
+	29, // 13: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	16, // 14: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
+	26, // 15: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
+	15, // 16: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
+	30, // 17: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
+	31, // 18: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
+	32, // 19: handoffdb.Command.clock_gap:type_name -> handoffdb.ClockGap
+	33, // 20: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	33, // 21: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
+	34, // 22: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	2,  // 23: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	35, // 24: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	34, // 25: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	2,  // 26: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	36, // 27: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	0,  // 28: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
+	37, // 29: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
+	4,  // 30: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	7,  // 31: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	6,  // 32: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	7,  // 33: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
+	24, // 34: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	38, // 35: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	26, // 36: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	26, // 37: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	39, // 38: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	12, // 39: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
+	14, // 40: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	11, // 41: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	28, // 42: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	19, // 43: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	19, // 44: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	18, // 45: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	30, // 46: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
+	40, // 47: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
+	33, // 48: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	33, // 49: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
+	20, // 50: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	41, // 51: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	21, // 52: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_logpb_log_proto_init() }
@@ -2842,6 +2871,7 @@ func file_logpb_log_proto_init() {
 		(*Command_Split)(nil),
 		(*Command_Pin)(nil),
 		(*Command_Unpin)(nil),
+		(*Command_FencedUnpin)(nil),
 		(*Command_AdvanceClock)(nil),
 		(*Command_RetentionTick)(nil),
 		(*Command_PurgeOutcomes)(nil),

@@ -3,7 +3,7 @@ package requests
 // copyRule is what a request does when it arrives twice, or after its sender has given up. A timeout fences nothing.
 type copyRule struct {
 	kind copyKind
-	// detail names the fence, or the effect of an unfenced copy.
+	// detail names the fence.
 	detail string
 }
 
@@ -12,7 +12,6 @@ type copyKind uint8
 const (
 	copyIdempotent copyKind = iota + 1
 	copyFenced
-	copyUnfenced
 )
 
 // idempotent is the rule of a request that changes nothing, or only what no later request reverts.
@@ -20,6 +19,3 @@ var idempotent = copyRule{kind: copyIdempotent}
 
 // fencedBy is the rule of a request whose receiver recognizes an outdated copy by fence.
 func fencedBy(fence string) copyRule { return copyRule{copyFenced, fence} }
-
-// unfenced is the rule of a known issue: a late copy has effect.
-func unfenced(effect string) copyRule { return copyRule{copyUnfenced, effect} }

@@ -16,7 +16,7 @@ var (
 
 	readType         = Type{Handler: HandlerReads, Access: AccessRead, visitScope: visitRead, classify: classifyByPriority, validate: validateRead, IsDroppedIfLate: true, lateCopy: idempotent}
 	snapshotReadType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitRead, classify: classifyByPriority, validate: validateRead, IsDroppedIfLate: true, lateCopy: idempotent}
-	pinType          = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitPin, classify: classifyBySize, validate: validatePin, IsDroppedIfLate: true, lateCopy: unfenced("pins a closed snapshot again until its timeout")}
+	pinType          = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitPin, classify: classifyBySize, validate: validatePin, IsDroppedIfLate: true, lateCopy: fencedBy("the ID of its snapshot, if its client had no answer to it")}
 	// An Unpin must not overtake its Pin, so they have the same class. Only the opener of a snapshot knows its random ID.
 	unpinType = Type{Handler: HandlerSnapshots, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateUnpin, IsOneWay: true, lateCopy: idempotent}
 	// A client that relays a cut can delay commits and advance clocks, as a transaction can.
@@ -36,7 +36,7 @@ var (
 	syncSnapshotsType   = Type{Handler: HandlerSnapshots, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncSnapshots, lateCopy: fencedBy("the version of its catalog")}
 
 	locateType    = Type{Handler: HandlerLeader, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, lateCopy: idempotent}
-	placementType = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: unfenced("repeats a switch or move that has been undone")}
+	placementType = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: fencedBy("the term of a switch, or the generation of a move")}
 	logCheckType  = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: idempotent}
 	splitType     = Type{Handler: HandlerLeader, Access: AccessAdminister, classify: classifyAsUrgent, validate: validateSplit, lateCopy: idempotent}
 

@@ -3,8 +3,10 @@ package snapshot
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
@@ -21,7 +23,7 @@ func (s *Service) handlePin(call service.Call, pin *api.Pin) {
 	}
 	isNew := s.leader.Partition.History.GetPin(pin.SnapshotId) == nil
 	// With skewed clocks, a renewal's new pin could serve a snapshot that included lost commits.
-	if isNew && s.leader.Partition.State.LostBefore != 0 && isMarkedRenewal(call.GetRequest()) {
+	if s.isFenced(pin.SnapshotId) || isNew && s.leader.Partition.State.LostBefore != 0 && isMarkedRenewal(call.GetRequest()) {
 		s.leader.RespondAsLeader(call, service.NewSnapshotExpiredResponse(s.leader.PartitionID, pin.SnapshotId))
 		return
 	}
@@ -83,19 +85,32 @@ func (s *Service) executeUnpin(call service.Call, unpin *api.Unpin, done func())
 		done()
 		return
 	}
-	if s.leader.Partition.History.GetPin(unpin.SnapshotId) == nil && s.pendingPinCount == 0 {
+	command := &logpb.Command{Body: &logpb.Command_Unpin{Unpin: unpin}}
+	if call.GetRequest().FencesPins && s.Cluster.IsActive(format.PinFences) && !s.isFenced(unpin.SnapshotId) {
+		command.Body, s.pendingFenceIDs = &logpb.Command_FencedUnpin{FencedUnpin: unpin}, append(s.pendingFenceIDs, unpin.SnapshotId)
+	} else if s.leader.Partition.History.GetPin(unpin.SnapshotId) == nil && s.pendingPinCount == 0 && !slices.Contains(s.pendingFenceIDs, unpin.SnapshotId) {
 		s.leader.ConfirmLeadership(func() {
 			call.Respond(&api.Response{})
 			done()
 		})
 		return
 	}
-	s.leader.Propose(&logpb.Command{Body: &logpb.Command_Unpin{Unpin: unpin}}, func(storage.Effects) {
+	s.leader.Propose(command, func(storage.Effects) {
+		if command.GetFencedUnpin() != nil {
+			s.pendingFenceIDs = s.pendingFenceIDs[1:]
+		}
 		call.Respond(&api.Response{})
 		s.Cuts.ForgetUnpinned()
 		s.Cleaner.StartCleanup()
 		done()
 	})
+}
+
+// isFenced reports whether a fenced unpin of snapshotID is proposed or applied.
+//
+// Invariant: no pin of a snapshot follows its fenced unpin in the log.
+func (s *Service) isFenced(snapshotID uint64) bool {
+	return slices.Contains(s.pendingFenceIDs, snapshotID) || slices.Contains(s.leader.Partition.State.ClosedSnapshotIds, snapshotID)
 }
 
 // isMarkedRenewal reports whether a pin request names an empty range, as a renewal does.

@@ -58,6 +58,8 @@ type Service struct {
 
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount int
+	// pendingFenceIDs are the snapshots of the unapplied fenced unpins, in the order of the log.
+	pendingFenceIDs []uint64
 	// pinDropTime is when the current shortage of disk space begins to end named pins, or 0.
 	pinDropTime   time.Duration
 	isDroppingPin bool
