@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -24,14 +23,9 @@ func TestEveryTypeIsIdempotentOrFenced(t *testing.T) {
 		request.ProtoReflect().Mutable(body.Fields().Get(index))
 		requests = append(requests, request)
 	}
-	var unfencedNames []protoreflect.Name
 	for _, request := range requests {
 		name, rule := request.ProtoReflect().WhichOneof(body).Name(), Describe(request).lateCopy
 		require.NotZero(t, rule.kind, "Describe declares %s neither idempotent nor fenced", name)
 		require.Equal(t, rule.kind == copyIdempotent, rule.detail == "", "the detail of %s is %q", name, rule.detail)
-		if rule.kind == copyUnfenced {
-			unfencedNames = append(unfencedNames, name)
-		}
 	}
-	require.ElementsMatch(t, []protoreflect.Name{"pin", "transfer_leader", "move_replica"}, unfencedNames, "only the known issues may be unfenced")
 }

@@ -41,6 +41,7 @@ var plantedScenarios = []struct {
 	{"TestSeeds", sim.RunSeed, plantedBugs},
 	{"TestReplicaCheckSeeds", runReplicaCheckSeed, plantedDigestBugs},
 	{"TestLateCopySeeds", runLateCopySeed, plantedLateCopyBugs},
+	{"TestFencedCopySeeds", runFencedCopySeed, plantedFencedCopyBugs},
 	{"TestRangeSeeds", runRangeSeed, plantedRangeBugs},
 	{"TestWrongClockSeeds", runWrongClockSeed, plantedWallClockBugs},
 	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
