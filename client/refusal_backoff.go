@@ -9,10 +9,15 @@ import (
 // the idle timeout of the transactions that may hold their memory.
 const maxRefusalDuration = 10 * time.Second
 
+// minRefusalDelay begins the growth of the delays after refusals that name none.
+const minRefusalDelay = 10 * time.Millisecond
+
 // refusalBackoff spaces the reruns of one call of Run after refusals. Its zero value has seen none.
 type refusalBackoff struct {
 	isStarted bool
 	startTime time.Duration
+	// totalDelay excludes the attempts, which can wait for seconds in the queue of a starved node.
+	totalDelay time.Duration
 }
 
 // getDelay returns the least time before a rerun after err. Each wait is as long as all
@@ -27,5 +32,7 @@ func (b *refusalBackoff) getDelay(err error, now time.Duration) (delay time.Dura
 		b.isStarted, b.startTime = true, now
 	}
 	elapsed := now - b.startTime
-	return max(delay, min(elapsed, maxRefusalDuration-elapsed)), elapsed < maxRefusalDuration
+	delay = max(delay, min(max(b.totalDelay, minRefusalDelay), elapsed, maxRefusalDuration-elapsed))
+	b.totalDelay += delay
+	return delay, elapsed < maxRefusalDuration
 }
