@@ -262,6 +262,9 @@ func (n *Node) expireSilentPeers() {
 }
 
 func (n *Node) announceDrain() {
+	if !n.detector.Self.IsDraining && (n.isDrained || n.isStopping) {
+		n.detector.RestartCPUSample(n.Runtime.GetCPUUsage(), n.loop.Now())
+	}
 	n.detector.Self.IsDraining, n.detector.Self.IsStopping = n.isDrained || n.isStopping, n.isStopping
 	n.detector.PingPeers(n.loop.Now())
 	n.publishView()

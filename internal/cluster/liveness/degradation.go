@@ -124,8 +124,8 @@ type selfMonitor struct {
 	readHold             recurrenceHold
 	degradation          string
 	recoveryTime         time.Duration
-	// isEvacuating is set while the node is drained or degraded, and has leaders.
-	isEvacuating bool
+	// hasLeaders is the latest Progress.HasLeaders.
+	hasLeaders bool
 }
 
 // GetDegradation describes why this node is degraded, or returns "".
@@ -203,8 +203,10 @@ func (d *Detector) judgeSelf(progress Progress, now time.Duration) {
 	if progress.IsPreempting {
 		m.commits.startCongestion(now)
 	}
-	m.isEvacuating = (d.Self.IsDegraded || d.Self.IsDraining) && progress.HasLeaders
-	d.Self.IsCongested, d.Self.IsStarved = m.isEvacuating && now < m.commits.congestionEndTime, m.isEvacuating && m.cpu.deniedCount > 0
+	m.hasLeaders = progress.HasLeaders
+	isEvacuating := (d.Self.IsDegraded || d.Self.IsDraining) && m.hasLeaders
+	d.Self.IsCongested = isEvacuating && now < m.commits.congestionEndTime
+	d.Self.IsStarved = isEvacuating && m.cpu.deniedCount > 0 && (d.Self.IsDegraded || !m.cpu.isRestarted)
 }
 
 func (m *selfMonitor) recordDegradation(subject string, latency, baseline, recoveryTime time.Duration) {

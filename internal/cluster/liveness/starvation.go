@@ -14,6 +14,8 @@ const (
 	// for less than the inverse of idleDivisor of its time. Each sample reads a file per thread, which
 	// would be an eighth of that node's CPU time (journal/steady-state.md).
 	idleSampleInterval, idleDivisor = 2 * time.Second, 10
+	// minDrainSampleInterval replaces both while a drained node has leaders, so that it takes a sample in each tick.
+	minDrainSampleInterval = 40 * time.Millisecond
 	// minDeniedDivisor is the inverse of the least part of its time that a starved node waits for a CPU.
 	minDeniedDivisor = 3
 	// starvedFactor is the ratio to the median CPU delay above which a node is starved.
@@ -27,6 +29,8 @@ type cpuMonitor struct {
 	sampleTime time.Duration
 	// isIdle selects idleSampleInterval for the next sample.
 	isIdle bool
+	// isRestarted is set from RestartCPUSample until the next sample.
+	isRestarted bool
 	// deniedCount is the number of consecutive samples in which the node lacked CPU time.
 	deniedCount int
 	hold        recurrenceHold
@@ -34,11 +38,18 @@ type cpuMonitor struct {
 
 // SampleCPU precedes each Tick. It calls getUsage if a sample is due.
 func (d *Detector) SampleCPU(getUsage func() env.CPUUsage, now time.Duration) {
-	// A tick covers one default period of a CPU quota, and a drain cannot wait for more.
-	isUrgent := d.Self.IsDraining && d.monitor.isEvacuating
-	if m := &d.monitor.cpu; isUrgent || now-m.sampleTime >= idleSampleInterval || now-m.sampleTime >= cpuSampleInterval && (!m.isIdle || d.hasDelayedPeer()) {
+	m := &d.monitor.cpu
+	isUrgent := d.Self.IsDraining && d.monitor.hasLeaders && now-m.sampleTime >= minDrainSampleInterval
+	if isUrgent || now-m.sampleTime >= idleSampleInterval || now-m.sampleTime >= cpuSampleInterval && (!m.isIdle || d.hasDelayedPeer()) {
 		m.addSample(getUsage(), now)
 	}
+}
+
+// RestartCPUSample begins a new sample at the start of a drain. An earlier one does not show whether the
+// drain lacks CPU time, since the threads of a node with idle time also wait for each other.
+func (d *Detector) RestartCPUSample(usage env.CPUUsage, now time.Duration) {
+	m := &d.monitor.cpu
+	m.usage, m.sampleTime, m.isRestarted = usage, now, true
 }
 
 // hasDelayedPeer reports whether a peer may be starved. It then needs current samples to compare itself with.
@@ -56,7 +67,7 @@ func (m *cpuMonitor) addSample(usage env.CPUUsage, now time.Duration) {
 	// Threads also wait for each other, but a process is denied only CPU time that it has not used.
 	deniedTime := min(usage.WaitTime-m.usage.WaitTime, time.Duration(usage.CPUCount)*elapsedTime-runTime)
 	m.isIdle = idleDivisor*(runTime+usage.WaitTime-m.usage.WaitTime) < elapsedTime
-	m.usage, m.sampleTime = usage, now
+	m.usage, m.sampleTime, m.isRestarted = usage, now, false
 	if runTime <= 0 {
 		m.delays, m.deniedCount = latencyWindow{}, 0
 		return

@@ -119,3 +119,19 @@ func TestDrainedNodeNoticesStarvationWithinTwoTicks(t *testing.T) {
 	nodes.runTicks(1, input)
 	require.False(t, nodes.detector.Self.IsStarved || nodes.detector.Self.IsCongested)
 }
+
+func TestDrainIsJudgedByItsOwnCPUSample(t *testing.T) {
+	for _, runPercent := range []time.Duration{25, 100} {
+		nodes, input := newTrio(), newCPUInput(60, 60, time.Second)
+		input.progress.HasLeaders = true
+		nodes.runTicks(starvationTickCount+1, input)
+		nodes.detector.Self.IsDraining = true
+		nodes.detector.RestartCPUSample(nodes.cpu, nodes.now)
+		nodes.detector.Tick(input.progress, nodes.now)
+		require.False(t, nodes.detector.Self.IsStarved)
+
+		input.cpu = newCPUInput(runPercent, 75, time.Second).cpu
+		nodes.runTicks(1, input)
+		require.Equal(t, runPercent == 25, nodes.detector.Self.IsStarved)
+	}
+}
