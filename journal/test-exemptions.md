@@ -14,7 +14,8 @@ takes about 350 ms there, which stands for 2.3 ms on a real core.
 | Divided by 150 for one-shot payments only | The first 12 seeds pass |
 
 The last row replaces one special setting by another, so the test was left as it is. A flush still runs in one callback, also for
-[a large entry](bugs/large-commit-stalls-event-loop.md), where users do notice it.
+[a large entry](bugs/large-commit-stalls-event-loop.md), where users do notice it. The exemption ended later, when
+[the size of a flush began to follow the loop's speed](bugs/flush-delays-payments-on-slow-loop.md).
 
 ## The workers of `verify`
 
@@ -45,7 +46,6 @@ Each original limit is an expected failure beside the relaxed test. One that onl
 |---|---|---|
 | `TestKnownIssueStarvedDrainDelaysCommits` | Commits within 1 s | 1.4 s |
 | `TestKnownIssueManyClientsLoseGoodputInOverload` | 0.9 of the capacity | 0.89 with 100 clients, and 0 to 0.16 with 300 |
-| `TestKnownIssueFlushDelaysPaymentsAfterOverload` | 250 ms with the default write buffer | 0.5 to 2.6 s, by seed |
 | `TestKnownIssueFeedCostOfBusiestNodeGrows` | 1.25 times at twice the nodes | 1.02 to 1.31, by seed |
 | `TestKnownIssuePromotionQueuesBehindBacklog` | A voter after 30 ms | 57 ms, in one or two seeds of 100 |
 | `TestKnownIssueReplacementMovesReplicasTwice` | 200 moves | 266 |
