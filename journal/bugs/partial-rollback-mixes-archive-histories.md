@@ -27,6 +27,6 @@ The log task then discards its unwritten changes and ends. The coordinator runs 
 
 **Cost.** One entry per failover of a partition with a feed, and up to 32 gaps in its state, of which the oldest absorbs the next. A log task that meets a gap waits for a check that needs all partitions. The payment path is unchanged.
 
-**Not covered.** Gaps need format version 5. While a partition's clock is ahead of the wall time, both histories use the same timestamps, so there is no gap. A reader before the gap is not stopped if the new leader was cut off, and kept running, while the other replicas were rolled back.
+**Not covered.** Gaps need format version 5. While a partition's clock is ahead of the wall time, both histories use the same timestamps, so there is no gap (`TestKnownIssueRollbackHasNoGapWhileTimestampsAreAhead`). A reader before the gap is not stopped if the new leader was cut off, and kept running, while the other replicas were rolled back.
 
-**Tests.** `TestArchiveHasOneHistoryAfterRollbackOfOnePartition` in `e2e` had expected the mixed rows before the fix. `TestClockGapSeeds` checks both positions after further leader changes, and has three planted bugs. The new copy of a shard, and a gap before the start of a generation, have no test.
+**Tests.** `TestArchiveHasOneHistoryAfterRollbackOfOnePartition` in `e2e` had expected the mixed rows before the fix. Two variants roll back to the previous generation, and to different instants; all three fail without the gaps. `TestRestartsUnderLoadStartNoBaseCopy` guards against false alarms. `TestClockGapSeeds` checks both positions after further leader changes, and has three planted bugs. The new copy of a shard has no test.
