@@ -115,3 +115,15 @@ func TestKnownIssueStatementAfterUnfencedReleaseLocksUntilExpiry(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	f.requireError(write, api.ErrorCode_ERROR_CODE_UNSPECIFIED)
 }
+
+// Expected to fail: the expiry is logged, so that the next leader refuses the rebuild.
+func TestKnownIssueExpiryOnExhaustedDiskIsLostInFailover(t *testing.T) {
+	f := newFixture(t)
+	f.resources.Settings.Retention, f.replica.Replica = time.Hour, exhaustedReplica{f}
+	idle := f.beginInSession(1)
+	idle.readKey("a")
+	f.advanceTime(2 * api.IdleTimeout)
+	if outcome := f.Partition.Outcomes.Get(api.TransactionID(idle.header.Id)); f.manager.GetOpenCount() != 0 || outcome != nil {
+		t.Errorf("the known issue is gone: open count is %d and the stored outcome {%v}, expected neither", f.manager.GetOpenCount(), outcome)
+	}
+}
