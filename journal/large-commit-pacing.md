@@ -35,3 +35,6 @@ buffer did not count them. Counting the wide ones gives 0.47, 0.52, 0.58 and 1.0
 50 ms that release locks. It makes a half-applied entry an ordinary state of the engine, which every copy of rows
 (Raft snapshots, archives, unsafe recovery) would have to exclude, or an `Add` could apply twice. One commit of 70,000
 writes therefore still delays payments by about 0.18 s.
+
+Staging such a commit as intents would let payments on its partition pass it, which steps of one entry do not. It was designed, and not built. It needs
+intents that are `Add`s, which every read and a new leader's reservations must sum, and a new format. The release of the locks would still be one callback.
