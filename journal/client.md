@@ -74,4 +74,24 @@ Four earlier pairs, of 4225807 and 4917e65, had 1% to 11% less goodput with it. 
 
 ## Cost
 
-`go test ./client -run '^$' -bench Payment -count 3 -cpu 2`, on a shared AMD EPYC machine, without encoding or I/O: 6,034, 5,758 and 6,071 ns per single-partition payment, with 29 allocations and 3,224 bytes. That is 0.3 cores at 50,000 payments/s, so transactions and requests are not pooled. Only mailboxes are, since each owns a timer and a channel.
+`go test ./client -run '^$' -bench Payment -count 3 -cpu 2`, on a shared AMD EPYC machine, without encoding or I/O: 6,034, 5,758 and 6,071 ns per single-partition payment, with 29 allocations and 3,224 bytes. That is 0.3 cores at 50,000 payments/s, so transactions and requests were not pooled. Only mailboxes were, since each owns a timer and a channel.
+
+## A later round on the client's CPU time
+
+`bench payments --server-cores 2 --duration 5s`, with the nodes and the driver on eight CPUs of a busy machine. The builds alternated, and each includes the rows above it.
+
+| Change | Client µs per payment |
+|---|---|
+| Before | 55, 57, 66 |
+| One task per client watches for silent connections, and only while a response is due | 56, 48, 64 |
+| A mailbox's timer keeps running between waits | 55, 45, 55 |
+| Requests and batches are reused, a fifth of the allocated bytes | 49, 58, 49 |
+| The benchmark formats its keys without `fmt` | 46, 50, 48 |
+
+Only the total exceeds the noise. On another machine with 52% steal time, it was 76 and 79 µs against 81 and 82. The first change is meant for many connections: it saves
+one goroutine and one wakeup per second for each, which is 0.35 wakeups per payment for a client with 600 nodes and 1,700 payments/s.
+
+The rest of the profile is flat: allocation 13%, socket writes 8%, mutexes 8%, the scheduler 6%, and the benchmark's own work about 15% before the last change.
+
+With 600 connections that each carry three payments/s, a payment cost 200 to 285 µs, three to five context switches and 7.4 packets, before the changes in [packets.md](packets.md). Socket writes were 26%, and the scheduler 18%.
+Of those packets, 5.1 had data: 2.3 requests, their responses, and 0.4 outcomes. Renewals and releases added at most 0.1, so they were left alone. Fewer would take a protocol with fewer round trips, as a one-shot payment has.

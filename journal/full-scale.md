@@ -48,7 +48,7 @@ Halving each driver's rate left two episodes, on machines with 59 and 64% steal 
 
 **The product's part in this is real.** Permits bound what a client sends to a congested node. Nothing bounds what it starts when the queue is in its
 own link, so it holds thousands of locks for as long as its round trip, while its lease stays valid. With Zipf payees, that reaches every other
-client. A client should start no transaction while its own round trip is far above its minimum. That was not built.
+client. A client should start no transaction while its own round trip is far above its minimum. See [client-congestion.md](client-congestion.md).
 
 The storm's setup failed in runs 2 and 3, since it insisted on one voter for each excess leader, and 133 nodes were degraded at one time. The same
 ended the large transaction of run 4. The benchmarks now try each voter.

@@ -51,3 +51,13 @@ They reduced the unknown outcomes of 30 simulated runs from 135 to 21, but left 
 
 **A second model tester** ran the removed script on the fix: nine attempts left no outcome unknown, against 120 in one run before. It noted that only the router's unit tests guard the fix, since the simulator
 does not charge a client for its waiting calls. It also saw more refusals under repeated stalls of 350 ms (0 to 447, against 0 to 132), before [this correction](periodic-bursts-refused-as-excess.md). That was not measured again.
+
+## The last few
+
+Later runs on eight CPUs still left 1, 29 and 1 outcomes unknown. The one that was traced was a rerun after a conflict, whose commit was sent with 9 ms left. A leader ends a lock
+wait a quarter of the *request's* timeout before the deadline, so each rerun has a smaller margin.
+
+`checkCommitTime` now aborts a transaction with less time left than twice the client's slowest recent commit, at most in the last quarter or 250 ms of the whole call. That is the
+first attempt above, with a bound: it failed then because the client stalled for a second, which the excess detector has since ended. `TestRunSendsNoCommitThatWouldOutlastItsDeadline` covers it.
+
+**Cost.** Such a commit would often have succeeded. A stall that is longer than the margin still leaves outcomes unknown: one of the next 11 runs had 5.
