@@ -32,6 +32,7 @@ func (r *testRoutes) CheckUsable(context.Context) error         { return r.backg
 func (r *testRoutes) GetDeadline(context.Context) time.Duration { return 0 }
 func (r *testRoutes) GetBackoff(int) time.Duration              { return time.Millisecond }
 func (r *testRoutes) GetLeaderID() uint64                       { return r.leaderID.Load() }
+func (r *testRoutes) GetRangeGeneration() uint64                { return 1 }
 func (r *testRoutes) IsUnavailable() bool                       { return false }
 func (r *testRoutes) GetWatchers() *watchers.List               { return &r.watchers }
 func (r *testRoutes) GetLoopCache() *LoopCache                  { return &r.loopCache }
