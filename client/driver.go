@@ -12,6 +12,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
+	"github.com/handoffdb/handoffdb/internal/router/permits"
 )
 
 // maxReadKeyBytes bounds the keys that one statement reads, which leaves room in
@@ -83,7 +84,13 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 		return err
 	}
 	defer t.client.window.EndExchange()
-	if err := t.acquirePermits(ctx); err != nil {
+	err := t.acquirePermits(ctx)
+	for errors.Is(err, permits.ErrSplit) {
+		if err = t.routeAgain(ctx); err == nil {
+			err = t.acquirePermits(ctx)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	recipients := t.participants
@@ -139,18 +146,19 @@ func (t *Txn) acquirePermits(ctx context.Context) (err error) {
 	if t.isStarted {
 		return nil
 	}
-	permits := t.client.router.NewPermits(t.deadline)
-	for permits.StartPass() {
+	set := t.client.router.NewPermits(t.deadline)
+	set.EndsOnSplit = t.sequence == 0 && !t.isDetached()
+	for set.StartPass() {
 		for _, p := range t.participants {
 			if !t.isCommitting && !p.hasStatement() {
 				continue
 			}
-			if p.permit, err = permits.Acquire(ctx, p.span.Id); err != nil {
+			if p.permit, err = set.Acquire(ctx, p.span.Id); err != nil {
 				return t.convertRouterError(err)
 			}
 		}
 	}
-	t.admissionWait += permits.GetWaitDuration()
+	t.admissionWait += set.GetWaitDuration()
 	return nil
 }
 

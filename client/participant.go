@@ -128,14 +128,39 @@ func (t *Txn) ensureParticipant(ctx context.Context, key []byte) (*participant, 
 		return nil, t.failCall(t.convertRouterError(err))
 	}
 	if len(t.participants) == 0 {
-		tag := t.client.getTransactionTag().DeriveForUnsafeRecovery(t.client.router.GetUnsafeRecoveryCount(ctx, span.Id))
-		t.hasUnsafeRecoveryTag, t.hasLossCounts = tag != 0, true
-		t.id = tag.Mark(api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), span.Id))
-		t.id = t.client.router.GetOwnerTag().Mark(t.id)
+		t.assignID(ctx, span.Id)
 	}
 	p := &participant{span: span, lossCount: t.client.router.GetLossCount(ctx, span)}
 	t.participants = append(t.participants, p)
 	return p, nil
+}
+
+func (t *Txn) assignID(ctx context.Context, homeID uint64) {
+	tag := t.client.getTransactionTag().DeriveForUnsafeRecovery(t.client.router.GetUnsafeRecoveryCount(ctx, homeID))
+	t.hasUnsafeRecoveryTag, t.hasLossCounts = tag != 0, true
+	t.id = tag.Mark(api.NewTransactionID(t.startTime, t.client.platform.GetRandom(), homeID))
+	t.id = t.client.router.GetOwnerTag().Mark(t.id)
+}
+
+// routeAgain follows a split before the transaction's first request, and omits the partitions in which
+// it has no key. Each would otherwise take part in its commit. The home stays if the caller knows the ID.
+func (t *Txn) routeAgain(ctx context.Context) error {
+	if err := t.followKnownSplits(ctx); err != nil {
+		return err
+	}
+	home, isIDKnown := t.participants[0], t.isIDRequested
+	t.participants = slices.DeleteFunc(t.participants, func(p *participant) bool {
+		return !p.hasStatement() && len(p.buffer)+len(p.operations) == 0 && (p != home || !isIDKnown)
+	})
+	if len(t.participants) == 0 {
+		t.participants = append(t.participants, home)
+	} else if t.participants[0] != home {
+		t.assignID(ctx, t.participants[0].span.Id)
+	}
+	for _, p := range t.participants {
+		p.permit, p.lossCount = api.Permit_PERMIT_UNSPECIFIED, t.client.router.GetLossCount(ctx, p.span)
+	}
+	return nil
 }
 
 // checkNewSpans refuses consecutive spans by which the transaction would reach a key through two

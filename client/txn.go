@@ -65,7 +65,7 @@ type Txn struct {
 	isStarted bool
 
 	// Invariant: the spans of the participants are disjoint, and the first is the
-	// home partition. No participant is ever removed, since it may hold a context.
+	// home partition. After the first request no participant is removed, since it may hold a context.
 	participants []*participant
 	hasWrites    bool
 	// operationKeys holds the keys of all operations.

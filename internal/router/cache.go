@@ -280,6 +280,8 @@ func (c *cache) mergeRoute(route *api.Route) {
 		c.indexPartition(p, route.Partition, route.Partition.UnsafeRecoveryClock != cached.Partition.GetUnsafeRecoveryClock())
 		if !route.Partition.HasReplica(cached.LeaderId) {
 			p.setLeader(0, cached.Term)
+		} else if cached.Partition != nil && route.Partition.RangeGeneration > cached.Partition.RangeGeneration {
+			p.watchers.WakeAll()
 		}
 	}
 	p.mergeLeader(route.LeaderId, route.Term)

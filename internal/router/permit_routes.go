@@ -31,6 +31,7 @@ func (r permitRoutes) WatchLeader(partitionID uint64, isFull bool) {
 // The following methods implement permits.Partition.
 
 func (p *partition) GetLeaderID() uint64              { return p.route.Load().LeaderId }
+func (p *partition) GetRangeGeneration() uint64       { return p.route.Load().Partition.GetRangeGeneration() }
 func (p *partition) IsUnavailable() bool              { return p.outage.isUnavailable.Load() }
 func (p *partition) GetWatchers() *watchers.List      { return &p.watchers }
 func (p *partition) GetLoopCache() *permits.LoopCache { return &p.loopCache }

@@ -3,6 +3,7 @@ package permits
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -21,9 +22,14 @@ const (
 	waiterCheckInterval = time.Minute
 )
 
+// ErrSplit ends the wait of a Set with EndsOnSplit. The call's keys may now belong to another loop.
+var ErrSplit = errors.New("the partition has split")
+
 // Set acquires the permits of one transaction's first requests, or of one read. The caller
 // sends none of them before it has all, so it holds no lock while it waits. See journal/admission.md.
 type Set struct {
+	EndsOnSplit bool
+
 	table *Table
 	// deadline is the caller's, or 0 for none.
 	deadline time.Duration
@@ -175,6 +181,7 @@ func (s *Set) waitForPermit(ctx context.Context, loop *remoteLoop, p Partition, 
 		staleTime: s.staleTime, deadline: deadline, hasOtherPermit: s.grantedCount > 0, isBatch: s.isBatch,
 	}
 	defer w.mailbox.Close()
+	rangeGeneration := p.GetRangeGeneration()
 	defer p.GetWatchers().Remove(p.GetWatchers().Add(w.mailbox))
 	for loop.addWaiter(w); !w.hasEnded.Load(); now = t.platform.GetMonotonicTime() {
 		switch err := t.routes.CheckUsable(ctx); {
@@ -182,6 +189,8 @@ func (s *Set) waitForPermit(ctx context.Context, loop *remoteLoop, p Partition, 
 			loop.cancelWait(w, err)
 		case now >= w.deadline:
 			loop.cancelWait(w, errLatePermit)
+		case s.EndsOnSplit && p.GetRangeGeneration() != rangeGeneration:
+			loop.cancelWait(w, ErrSplit)
 		case t.getLeaderLoop(p, partitionID) != loop || p.IsUnavailable():
 			t.getLeaderLoop(p, partitionID).excess.inheritExcess(&loop.excess, now)
 			if loop.cancelWait(w, nil); !loop.isFull.Load() {

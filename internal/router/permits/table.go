@@ -32,9 +32,10 @@ type Routes interface {
 type Partition interface {
 	// GetLeaderID returns 0 if the leader is unknown.
 	GetLeaderID() uint64
+	GetRangeGeneration() uint64
 	// IsUnavailable reports an outage, in which calls are parked and need no permit.
 	IsUnavailable() bool
-	// GetWatchers returns the list that is woken when the leader changes.
+	// GetWatchers returns the list that is woken when the leader or the range changes.
 	GetWatchers() *watchers.List
 	GetLoopCache() *LoopCache
 }
