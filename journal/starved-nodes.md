@@ -1,5 +1,7 @@
 # Nodes that lack CPU time
 
+The drain has since changed; see [drain-preemption.md](drain-preemption.md).
+
 A node beside busy loops kept its leaders, and one under a quota reported "network is slow". The figures are single runs of
 `e2e/starvation/run.sh` on four CPUs of a shared machine, so the driver had only one.
 
