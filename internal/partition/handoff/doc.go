@@ -56,7 +56,7 @@
 // leader copies them and the target uses them without decoding. A key lock that no other
 // transaction has requested is thin: a record in its owner's buffer, found through a hash table.
 // The first such request makes it an entry of the ordered lock table, and a request for a range
-// does so for all of the partition's thin locks, of which there are at most 16,384, or 8 per transaction.
+// does so for all of the partition's thin locks, of which there are at most 16,384, or 65,536 with many owners.
 //
 // # New terms and splits
 //

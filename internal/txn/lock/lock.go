@@ -17,7 +17,7 @@
 // buffer, found through a hash table. An open transaction is thus a few objects for the
 // garbage collector, however many keys it has. The first other request makes the lock an
 // entry of the ordered table, and a request for a range does so for all thin locks, of
-// which there are at most 16,384, or 8 per owner.
+// which there are at most 16,384, or 8 per owner up to 65,536.
 package lock
 
 import (

@@ -238,7 +238,7 @@ func (t *Table[T]) grant(owner *Owner[T], lock Lock, e *entry[T], record thinRec
 		held.mode = lock.Mode
 	case e != nil:
 		owner.addHold(e, lock.Mode)
-	case t.thin.positions.count < max(maxThinCount, thinCountPerOwner*len(t.thin.owners)):
+	case t.thin.positions.count < max(maxThinCount, min(thinCountPerOwner*len(t.thin.owners), maxRaisedThinCount)):
 		t.thin.add(owner, lock)
 	default:
 		owner.addHold(t.addEntry(lock.Key), lock.Mode)

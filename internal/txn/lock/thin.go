@@ -17,9 +17,9 @@ import (
 // maxThinCount bounds the locks that one range request must inflate, to about 10 ms.
 const maxThinCount = 16384
 
-// thinCountPerOwner raises that bound for thousands of open transactions. Each garbage
-// collection would take longer for their entries than their inflation does once.
-const thinCountPerOwner = 8
+// thinCountPerOwner raises that bound for thousands of open transactions, up to maxRaisedThinCount. Each
+// garbage collection would take longer for their entries than their inflation does once.
+const thinCountPerOwner, maxRaisedThinCount = 8, 4 * maxThinCount
 
 // A thinRecord is the mode, the key's length and the key. Its mode is 0 once it is inflated.
 type thinRecord []byte

@@ -69,3 +69,13 @@ func TestLocksOfManySmallOwnersStayThin(t *testing.T) {
 		t.Errorf("%d locks are thin, expected %d", actual, ownerCount*lockCount)
 	}
 }
+
+func TestThinLocksAreBoundedForAnyOwnerCount(t *testing.T) {
+	table, owners := NewTable[int](), newOwners(2*maxRaisedThinCount)
+	for index := range owners {
+		table.Acquire(&owners[index], newKeyLock(fmt.Sprint(index)))
+	}
+	if actual := table.thin.positions.count; actual != maxRaisedThinCount {
+		t.Errorf("%d locks are thin, expected %d", actual, maxRaisedThinCount)
+	}
+}
