@@ -40,8 +40,8 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	if m.leader.RejectIfSplit(call) || m.rejectIfRestoreLocked(call) {
 		return
 	}
-	if c != nil && c.isOpen() && m.mayMisreportDelete(c, call.GetRequest().GetStatement(), header) {
-		if m.abort(c, api.AbortCause_ABORT_CAUSE_CONFLICT); c.hasRecord() {
+	if cause := m.findAbortCause(c, call, header); cause != api.AbortCause_ABORT_CAUSE_UNSPECIFIED {
+		if m.abort(c, cause); c.hasRecord() {
 			c.addObserver(call)
 			return
 		}
@@ -95,6 +95,18 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 	case m.checkMemoryLimits(c):
 		m.executeCall(c)
 	}
+}
+
+// findAbortCause returns why c, which may be nil, must abort before it takes call, if it must.
+func (m *Manager) findAbortCause(c *transaction, call Call, header *api.TransactionHeader) api.AbortCause {
+	switch {
+	case c == nil || !c.isOpen():
+	case m.clients.isSweepOverdue(c, call):
+		return api.AbortCause_ABORT_CAUSE_TIMEOUT
+	case m.mayMisreportDelete(c, call.GetRequest().GetStatement(), header):
+		return api.AbortCause_ABORT_CAUSE_CONFLICT
+	}
+	return api.AbortCause_ABORT_CAUSE_UNSPECIFIED
 }
 
 // isSameCommit ignores the timeouts in the header, which differ between the copies of a commit.

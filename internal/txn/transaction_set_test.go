@@ -78,3 +78,21 @@ func TestSweepsTakeTurnsAmongManyDueTransactions(t *testing.T) {
 	require.Len(t, visitCounts, set.Len())
 	require.Equal(t, sweepCount, visitCounts[prepared])
 }
+
+func TestTimeoutHoldsBeforeSweepsReachTransaction(t *testing.T) {
+	const otherCount = 10 * maxSweptOpenCount
+	f := newFixture(t)
+	for number := range uint64(otherCount) {
+		f.beginInSession(number+1).putRow(fmt.Sprint(number), "1")
+	}
+	late := f.begin()
+	late.header.TimeoutMs = api.ConvertToMilliseconds(time.Second)
+	late.putRow("late", "1")
+	f.advanceTime(2 * time.Second)
+	f.requireAbort(late.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
+
+	silent := f.beginIdleTransaction()
+	f.Now += api.IdleTimeout + 2*service.SweepInterval
+	f.resources.Loop.RunTurn()
+	f.requireAbort(silent.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
+}
