@@ -67,3 +67,23 @@ func TestLargeHandoffIsWholeInMemoryAndAbsentAfterRestart(t *testing.T) {
 	applyChunk(restarted, 0)
 	require.Len(t, restarted.Handoff.GetChunks(), 1)
 }
+
+func TestDeferredWritesAreCopiedInProportionToNewOnes(t *testing.T) {
+	const bufferBytes, valueBytes, commitCount = 256 << 10, 1 << 10, 900
+	memory := engine.NewMemory()
+	Initialize(memory, 1, &peerpb.DirectoryUpdate{Partitions: []*api.Descriptor{{Id: 2, Voters: []uint64{1}}}})
+	store := NewStore(memory, bufferBytes)
+	p := store.Load(2, 0)
+	applyCommand(p, &logpb.Command{Body: &logpb.Command_Handoff{Handoff: &logpb.HandoffChunk{FormatVersion: HandoffFormatVersion, First: true}}})
+	copiedBytes := 0
+	for index := range commitCount {
+		id := api.TransactionID{byte(index >> 8), byte(index)}
+		record := &logpb.TransactionRecord{Id: id[:], Timestamp: int64(index + 1), Writes: []*api.Mutation{{Key: id[:], Value: make([]byte, valueBytes)}}}
+		// That is the size on a loop whose flushes are slow.
+		store.flushBytes = minFlushBytes
+		if applyCommand(p, &logpb.Command{Body: &logpb.Command_Commit{Commit: record}}); store.bufferedBytes == 0 {
+			copiedBytes += store.deferredBytes
+		}
+	}
+	require.Less(t, copiedBytes, 4*commitCount*valueBytes)
+}

@@ -115,7 +115,8 @@ func (s *Store) endEntry() {
 	isFull := s.bufferedBytes >= s.flushBytes || s.bulkRowCount >= maxBulkRowCount
 	if len(s.deletedSpans) > 0 || isFull && s.deferredBytes >= maxDeferredFactor*s.bufferLimit {
 		s.Flush()
-	} else if isFull {
+	} else if isFull && s.bufferedBytes >= min(s.deferredBytes/2, s.bufferLimit) {
+		// This copies the deferred writes again, so it waits for half as many new ones or a whole buffer.
 		s.adjustFlushBytes(s.clock.measureDuration(func() { s.flushExcept(isReceivingHandoff) }))
 	}
 }

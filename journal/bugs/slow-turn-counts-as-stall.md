@@ -11,3 +11,10 @@
 **Cost.** A starved node reports a stuck disk later, in proportion. A partition finds at most 512 expired transactions per second, and one that its client's renewals have stopped naming up to 2 s late. A request that waits for their locks aborts them as before.
 
 **Tests.** `TestTurnThatLacksCPUTimeIsNoStall`, `TestSweepsSkipTransactionsThatCannotExpire` and `TestSweepsTakeTurnsAmongManyDueTransactions`.
+
+## A second cause
+
+A drain of 600,000 transactions with 6,000 commits/s, which overloads three one-core nodes, still had stalls and lost 352,300 contexts. In a
+repetition, seven of the first eight stack dumps were in a flush of the write buffer. Each flush copied up to 1 MiB of deferred writes, those of the partitions
+with a handoff, and a slow flush made the next come sooner, down to every 16 KiB. A flush now waits for new writes of half that size, or a whole buffer
+(`TestDeferredWritesAreCopiedInProportionToNewOnes`).
