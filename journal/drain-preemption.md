@@ -17,8 +17,6 @@ Three one-core nodes, 48,000 statements/s, `e2e/starvation/run.sh storm`. The bu
 
 All further figures are single runs on a shared machine with a load average of about 25, where runs of one build differ by a third.
 
-SIZES
-
 ## What each change gave
 
 Under the quota. Each row adds to the one above, and the CPU time is the drained node's until `node drain` returned.
