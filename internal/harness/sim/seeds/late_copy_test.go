@@ -32,7 +32,7 @@ var plantedLateCopyBugs = []plantedBug{
 	{"a copy that deletes the next page", "txn/statement_scan.go", []replacement{{"c.effects.deletedPage = proto", "_ = proto"}}},
 	{"a handoff without the deleted page", "txn/exporter.go", []replacement{{"DeletedPage: c.effects.deletedPage", "DeletedPage: nil"}}},
 	{"a handoff without the buffered mutations' mark", "txn/exporter.go", []replacement{{"Progress: c.effects.progress", "Progress: logpb.RequestProgress_REQUEST_PROGRESS_RECEIVED"}}},
-	{"answering a copy from a divided page", "txn/statement.go", []replacement{{"c != nil && c.isOpen() && m.mayMisreportDelete", "false && m.mayMisreportDelete"}}},
+	{"answering a copy from a divided page", "txn/statement.go", []replacement{{"case m.mayMisreportDelete", "case false && m.mayMisreportDelete"}}},
 	{"a catalog that forgets its creations", "txn/service/requested_ids.go", []replacement{{"return false", "return true"}}},
 	{"an unfenced drain", "node/drain_fence.go", []replacement{{"request.Version == 0 ||", "true ||"}}},
 }
