@@ -1294,7 +1294,7 @@ type Response struct {
 	HasLongPermitQueue bool `protobuf:"varint,63,opt,name=has_long_permit_queue,json=hasLongPermitQueue,proto3" json:"has_long_permit_queue,omitempty"`
 	// With loop_count: fresh calls have long left no capacity for stale ones.
 	HasLastingOverload bool `protobuf:"varint,75,opt,name=has_lasting_overload,json=hasLastingOverload,proto3" json:"has_lasting_overload,omitempty"`
-	// With loop_count: the first requests of many clients queue in the loop, so the next one may take 400 ms.
+	// With loop_count: the first requests of many clients queue in the loop, so the next one may take 600 ms.
 	HasRequestQueue bool `protobuf:"varint,76,opt,name=has_request_queue,json=hasRequestQueue,proto3" json:"has_request_queue,omitempty"`
 	// In response to AcquirePermits.
 	GrantedPermitCount uint32           `protobuf:"varint,62,opt,name=granted_permit_count,json=grantedPermitCount,proto3" json:"granted_permit_count,omitempty"`

@@ -44,7 +44,7 @@ func (l *leader) relieveLoop() {
 	l.visitFollowers(func(f *replication.Follower) {
 		if l.isCatchingUp(f) {
 			l.catchUpTime = now
-		} else if now-max(l.takeoverTime, l.catchUpTime) < reliefPeriod && w.permits.HasBacklog() && l.canRelieveTo(f) {
+		} else if now-max(l.takeoverTime, l.catchUpTime) < reliefPeriod && w.permits.HasAnyBacklog() && l.canRelieveTo(f) {
 			l.switchIfSurplus(f.NodeID)
 		}
 	})

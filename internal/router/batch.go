@@ -280,7 +280,8 @@ func (b *Batch) sendCopy(call *Call, nodeID uint64, now time.Duration) {
 		call.Request.FirstCopyAgeMs = api.ConvertToMilliseconds(now - call.FirstCopyTime)
 	}
 	if call.copyCount > 0 && call.Request.HasPermit() {
-		call.Request.Permit = api.Permit_PERMIT_EXEMPT
+		// It has waited already, and must not join the end of a new leader's queue.
+		call.Request.Permit, call.Request.IsSingle = api.Permit_PERMIT_EXEMPT, false
 	}
 	call.lastTag = b.send(address, call.Request, sentCopy{call: call, nodeID: nodeID})
 	call.copyCount++

@@ -13,7 +13,7 @@
 // Any node answers a lookup from its gossiped directory. Leaders are not gossiped, and a node
 // knows only those of its own replicas. A client learns them from redirects, fetches a node's
 // leader changes once that has redirected requests to two partitions, and asks every node
-// in Preload. Once a leader has been silent for 100 ms, or 400 ms if it has reported a queue, the node of another replica pushes its
+// in Preload. Once a leader has been silent for 100 ms, or 600 ms if it has reported a queue, the node of another replica pushes its
 // leader changes to the client, and after 500 ms those of all others do. That takes one request per node,
 // however many calls wait, and ends with their wait. In case a push is lost, a call that has waited for
 // 800 ms also probes a follower, at most about once per partition and second.

@@ -58,7 +58,8 @@ func (w *Window) HasLastingOverload() bool {
 	return d.isLasting && recoveryFactor*(w.loop.Now()-max(d.saturationEndTime, d.updateTime)) < d.starvedDuration
 }
 
-// HasBacklog reports whether calls have recently waited for this loop, in the clients or in its singleQueue.
-func (w *Window) HasBacklog() bool {
-	return w.loop.Now() < max(w.overload.backlogEndTime, w.singles.reportEndTime)
-}
+// HasBacklog reports whether calls have recently waited in the clients for this loop.
+func (w *Window) HasBacklog() bool { return w.loop.Now() < w.overload.backlogEndTime }
+
+// HasAnyBacklog also covers the loop's singleQueue.
+func (w *Window) HasAnyBacklog() bool { return w.HasBacklog() || w.singles.isReported }

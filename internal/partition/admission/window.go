@@ -257,7 +257,7 @@ func (w *Window) hasLongQueue() bool { return len(w.requests) > w.minSize }
 // DescribeWindow tells the client of request how many permits it may assume. All clients may use theirs at once.
 func (w *Window) DescribeWindow(request *api.Request, response *api.Response) {
 	response.LoopCount, response.HasLongPermitQueue = uint32(w.loopCount), w.hasLongQueue()
-	response.HasLastingOverload, response.HasRequestQueue = w.HasLastingOverload(), w.singles.isReported
+	response.HasLastingOverload, response.HasRequestQueue = w.HasLastingOverload(), w.singles.isReported && w.singles.followsStall
 	if freeCount := w.getFreeCount(); len(w.requests) == 0 && freeCount > 0 {
 		response.FreePermitCount = uint32(min(freeCount, max((freeCount+assumedFactor*w.minSize)/w.clients.getCount(), 1)))
 	} else if request.HasPermit() && w.renewPermit(request.Permit) {
@@ -271,7 +271,13 @@ func (w *Window) renewPermit(permit api.Permit) (isRenewed bool) {
 	if w.hasLongQueue() || w.hasManyClients() && w.singles.followsStall {
 		maxExcess *= longQueueExcessFactor
 	}
-	if w.getStrictFreeCount()+int(w.grantCount) <= -max(maxExcess, w.getSize()+w.singles.getCapacity()) {
+	// Grants must stop before renewals do, or every call would need one.
+	if capacity := w.singles.getCapacity(); w.singles.followsStall {
+		maxExcess += capacity
+	} else {
+		maxExcess = max(maxExcess, w.getSize()+capacity)
+	}
+	if w.getStrictFreeCount()+int(w.grantCount) <= -maxExcess {
 		return false
 	}
 	// Many clients would each send an AcquirePermits, which takes more than the capacity that is spare.
@@ -320,7 +326,7 @@ func (w *Window) GrantPermits() {
 	freeCount, previousCount := w.getFreeCount(), len(w.requests)
 	if w.hasSparseStallBacklog() {
 		// Renewals exceed the window, so the clients without a permit would get none.
-		freeCount += w.getSize()
+		freeCount += max(w.getSize()-w.GetSingleCount(), 0)
 	} else if w.hasLongQueue() {
 		// Each grant then starts a series of renewals, whose load arrives later. So the present load counts twice.
 		freeCount -= w.getSize() - freeCount - int(w.grantCount)

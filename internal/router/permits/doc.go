@@ -10,6 +10,9 @@
 // Each response that renews its request's permit starts the next waiting call, unless it took over
 // 300 ms. So neither the number of clients nor their distance limits the rate.
 //
+// While a loop reports a queue of first requests, up to two calls wait for 400 ms for the renewal of a
+// permit that is in that queue, before the client asks for one.
+//
 // A transaction waits in at most one long queue of clients. For its other loops it borrows a permit,
 // unless they have just reported that they have no room for that.
 //

@@ -28,6 +28,8 @@ const (
 	shortQueueLength = 512
 	// maxRenewalRoundTrip bounds the queues that a node cannot see, in a saturated link or client.
 	maxRenewalRoundTrip = 300 * time.Millisecond
+	// maxRenewalWaiterCount is the number of calls that may wait for a renewal instead of asking for permits.
+	maxRenewalWaiterCount = 2
 	// maxOverloadWait replaces maxFreshWait in a lasting overload. The calls that wait at its end delay the recovery.
 	maxOverloadWait = maxFreshWait / 2
 )
@@ -60,6 +62,8 @@ type remoteLoop struct {
 	isFull    atomic.Bool
 	// hasLongQueue and hasRequestQueue are the last report's HasLongPermitQueue and HasRequestQueue.
 	hasLongQueue, hasRequestQueue atomic.Bool
+	// useTime is when a call last took a permit while hasRequestQueue was set, or 0 after a later response.
+	useTime atomic.Int64
 	// answerTime is that of the last report.
 	answerTime atomic.Int64
 	// overloadEndTime is when the last report's HasLastingOverload expires.
@@ -171,6 +175,10 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 // the next waiter takes it, so the rate does not depend on the round trip of an AcquirePermits. If the
 // loop has further room, a second waiter follows, which doubles the rate in each round trip.
 func (l *remoteLoop) observeCompletion(permit api.Permit, response *api.Response, roundTrip time.Duration) {
+	if l.useTime.Load() != 0 {
+		l.useTime.Store(0)
+		defer l.wakeRequester()
+	}
 	if permit == api.Permit_PERMIT_BORROWED && response.HasLongPermitQueue {
 		if response.FreePermitCount == 0 {
 			l.borrowTime.Store(int64(l.table.platform.GetMonotonicTime() + maxFreshWait))
@@ -178,11 +186,37 @@ func (l *remoteLoop) observeCompletion(permit api.Permit, response *api.Response
 		return
 	}
 	l.observeWindow(response)
-	if count := min(response.FreePermitCount, 2); count > 0 && l.fresh.count.Load() > 0 && roundTrip <= maxRenewalRoundTrip {
+	if count := min(response.FreePermitCount, 2); count > 0 && l.fresh.count.Load() > 0 && (roundTrip <= maxRenewalRoundTrip || response.HasRequestQueue) {
 		l.freeCount.Add(-int64(count))
 		l.excess.recordGrants(count, l.table.platform.GetMonotonicTime())
 		l.fresh.distributePermits(int64(count), api.Permit_PERMIT_ASSUMED)
 	}
+}
+
+// wakeRequester lets the requester ask for the permits of the calls that have waited for a renewal.
+func (l *remoteLoop) wakeRequester() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.requester != nil {
+		l.requester.mailbox.Wake()
+	}
+}
+
+// recordUse takes a call that has got a permit.
+func (l *remoteLoop) recordUse() {
+	if l.hasRequestQueue.Load() {
+		l.useTime.Store(int64(l.table.platform.GetMonotonicTime()))
+	}
+}
+
+// getRenewalDeadline returns until when callCount fresh calls wait for the response to a request in the loop's
+// queue. That renews its permit, at no further cost to the node.
+func (l *remoteLoop) getRenewalDeadline(callCount int, now time.Duration) time.Duration {
+	useTime := time.Duration(l.useTime.Load())
+	if useTime == 0 || callCount > maxRenewalWaiterCount || l.hasLastingOverload(now) {
+		return 0
+	}
+	return useTime + maxSilence
 }
 
 // wakeWaiters lets the waiters of a loop whose loopCount is outdated move to their partitions' loops.
@@ -199,6 +233,7 @@ func (l *remoteLoop) wakeWaiters() {
 // takeFreePermit returns PERMIT_UNSPECIFIED if the caller must wait.
 func (l *remoteLoop) takeFreePermit() api.Permit {
 	if l.fresh.count.Load() == 0 && l.freeCount.Add(-1) >= 0 {
+		l.recordUse()
 		return api.Permit_PERMIT_ASSUMED
 	}
 	return api.Permit_PERMIT_UNSPECIFIED
@@ -340,6 +375,9 @@ func (l *remoteLoop) refuseWaiter(w *permitWaiter, err error) {
 }
 
 func (w *permitWaiter) endWait(permit api.Permit, err error) {
+	if w.queue != nil && permit != api.Permit_PERMIT_UNSPECIFIED && !w.isBatch {
+		w.queue.loop.recordUse()
+	}
 	w.leaveQueue()
 	w.permit, w.err = permit, err
 	w.isEnding.Store(true)

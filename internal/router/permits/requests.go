@@ -17,6 +17,8 @@ const (
 	// maxSilence is how long a full loop may be silent before the client watches for its successors.
 	// No failover after a silence ends sooner.
 	maxSilence = 4 * silenceInterval
+	// maxQueuedSilence replaces it and silenceInterval for a loop that reports a queue of requests.
+	maxQueuedSilence = 600 * time.Millisecond
 	// longQueueWatchInterval replaces silenceInterval between the extensions of that watch.
 	longQueueWatchInterval = time.Second
 	// windowQueryTag marks an AcquirePermits with the count 0, which a loop answers at once. The tag of
@@ -38,7 +40,7 @@ type requester struct {
 	isWindowQueried bool
 	// watchEndTime is when the watch for successors is next extended.
 	watchEndTime time.Duration
-	// demotionTime is when the oldest fresh call is refused or becomes stale.
+	// demotionTime is when the oldest fresh call is refused, becomes stale, or stops waiting for a renewal.
 	demotionTime time.Duration
 }
 
@@ -104,6 +106,10 @@ func (r *requester) planRequest(now time.Duration) (request *api.Request, queue 
 		if r.pendingCounts[index]*assumedPermitCount >= min(count, shortQueueLength) || q == &l.stale && r.lacksSpareCapacity(now) {
 			continue
 		}
+		if deadline := l.getRenewalDeadline(count, now); q == &l.fresh && now < deadline {
+			r.demotionTime = min(r.demotionTime, deadline)
+			continue
+		}
 		acquire := &api.AcquirePermits{Count: uint32(count), RefusedCount: l.refusedCount.Swap(0), Stale: q != &l.fresh}
 		return &api.Request{PartitionId: q.findNext(false).partitionID, IsBatch: q == &l.batch, Body: &api.Request_AcquirePermits{AcquirePermits: acquire}}, q, true
 	}
@@ -137,7 +143,7 @@ func (r *requester) handleSilence(now time.Duration) (delay time.Duration) {
 	l := r.loop
 	if r.pendingCounts[freshIndex] == 0 || l.isFull.Load() {
 		answerTime := max(r.answerTime, time.Duration(l.answerTime.Load()))
-		watchTime := max(answerTime+maxSilence, r.watchEndTime)
+		watchTime := max(answerTime+max(maxSilence, l.getSilenceInterval()), r.watchEndTime)
 		if now >= watchTime {
 			watchTime = now + longQueueWatchInterval
 			// The silence of a long queue is normal, so its clients watch rarely, and only one node.
@@ -165,6 +171,13 @@ func (r *requester) handleSilence(now time.Duration) (delay time.Duration) {
 	l.excess.recordGrants(assumedPermitCount, now)
 	l.fresh.distributePermits(assumedPermitCount, api.Permit_PERMIT_ASSUMED)
 	return windowQueryDelay
+}
+
+func (l *remoteLoop) getSilenceInterval() time.Duration {
+	if l.hasRequestQueue.Load() {
+		return maxQueuedSilence
+	}
+	return silenceInterval
 }
 
 // handleDelivery reports whether the requester can continue.

@@ -51,8 +51,8 @@ func (c *LoopCache) HasLongQueue() bool {
 
 // GetSilenceInterval returns how long a request to that loop may be unanswered before its node may have failed.
 func (c *LoopCache) GetSilenceInterval() time.Duration {
-	if loop := c.loop.Load(); loop != nil && loop.hasRequestQueue.Load() {
-		return maxSilence
+	if loop := c.loop.Load(); loop != nil {
+		return loop.getSilenceInterval()
 	}
 	return silenceInterval
 }
