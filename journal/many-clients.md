@@ -69,6 +69,9 @@ handoffdb bench failover --faults pause --fault-duration 2s --repeats 1 --settle
 
 The shared machine is worse. The last row had 0.99, 0.85 and 0.98 there, and the build before the last two changes had pauses of 1.3 and 2.2 s, and a kill of 1.7 s.
 
+With 10,000 clients in four drivers (`drafts/pause-with-many-clients.sh`, shared machine, two-node capacities of 10,900 and 13,000/s), none failed, and the slowest took **3.5 and 2.2 s**.
+That was not traced. An earlier version of the script paused a node that led few partitions, and showed at most 1 s.
+
 ## What stands in the way
 
 - **Keys near `--hot-payee-rate 100`.** A saturated one-core node holds a lock for 13 to 25 ms: six turns and a sync that waits for the processor. Such a key serves 40 to 75
@@ -78,4 +81,6 @@ The shared machine is worse. The last row had 0.99, 0.85 and 0.98 there, and the
 - **The Fleet layout's slowest payments** are not this collapse. Its closed loop of 2,048 has a latency of 70 to 130 ms, nearly all of it with locks, since 80% of the payments span partitions.
   A key's turn was 50 to 100 ms, so the payees just below `--hot-payee-rate 20` are overloaded for the whole run. On eight CPUs the slowest payment took 6.2 s, after six refusals for a busy key.
   With half the nodes and workers it took 0.7 s. Neither run failed a payment, so the run with 1,165 failures is still unexplained.
+- **A backlog of over a second of work** is still served behind fresh calls, so its slowest payment waits for the whole drain.
+- **About one simulated seed in 20** stays congested for 5 to 8 s (`TestKnownIssueManyClientsStayCongestedAfterPause`). All its payments span two partitions, so none is single.
 - **300 simulated clients at ten times the capacity,** which stand for 30,000. One refusal and one request for permits per client take over half of a loop's first 2 s.

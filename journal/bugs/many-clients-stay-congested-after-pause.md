@@ -13,5 +13,6 @@ small buffers, and a client watches only while a call waits.
 
 **Cost.** About 3% of the saturated rate with more than 64 clients per loop. If a loop last reported a queue, a call to it asks for a successor after 600 ms instead of 100.
 
-**Still open.** A load above the capacity of the remaining nodes can still collapse a driver with 3,000 clients on four CPUs. Released clients do not mark their
+**Still open.** `TestKnownIssueManyClientsStayCongestedAfterPause` shows on about one seed in 20, against one in two before.
+A load above the capacity of the remaining nodes can still collapse a driver with 3,000 clients on four CPUs. Released clients do not mark their
 requests, so they get only the smaller buffers and the changes to renewals and stale calls.

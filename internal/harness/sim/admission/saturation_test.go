@@ -49,6 +49,15 @@ func TestManyClientsRecoverFromPause(t *testing.T) {
 	}
 }
 
+// Expected to fail: many clients must recover from a node's pause on every seed on which one client does.
+func TestKnownIssueManyClientsStayCongestedAfterPause(t *testing.T) {
+	t.Parallel()
+	sim.SearchSeedsForKnownIssue(t, 150, func(seed uint64) (isShown bool, actual any) {
+		latency := measureLatencyAfterPause(t, seed, manyClientCount)
+		return latency > goodputLatency && measureLatencyAfterPause(t, seed, 1) <= goodputLatency, latency
+	})
+}
+
 // measureLatencyAfterCrash returns the longest latency after a leader's crash, at 60% of the capacity. Another node
 // returns a second before it.
 func measureLatencyAfterCrash(t *testing.T, seed uint64, absence time.Duration) (maxLatency time.Duration) {
