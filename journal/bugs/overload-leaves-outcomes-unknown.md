@@ -54,10 +54,12 @@ does not charge a client for its waiting calls. It also saw more refusals under 
 
 ## The last few
 
-Later runs on eight CPUs still left 1, 29 and 1 outcomes unknown. The one that was traced was a rerun after a conflict, whose commit was sent with 9 ms left. A leader ends a lock
+Later runs on eight CPUs still left 1, 29, 1, 1 and 0 outcomes unknown. The one that was traced was a rerun after a conflict, whose commit was sent with 9 ms left. A leader ends a lock
 wait a quarter of the *request's* timeout before the deadline, so each rerun has a smaller margin.
 
 `checkCommitTime` now aborts a transaction with less time left than twice the client's slowest recent commit, at most in the last quarter or 250 ms of the whole call. That is the
 first attempt above, with a bound: it failed then because the client stalled for a second, which the excess detector has since ended. `TestRunSendsNoCommitThatWouldOutlastItsDeadline` covers it.
 
-**Cost.** Such a commit would often have succeeded. A stall that is longer than the margin still leaves outcomes unknown: one of the next 11 runs had 5.
+**Cost.** Such a commit would often have succeeded.
+
+**Still open.** Two of the next 20 runs left 5 and 10 outcomes unknown, against four of five before. Neither was traced. Both had a low goodput and many late arrivals, so a stall beyond the margin is the likely cause.
