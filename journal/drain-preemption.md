@@ -17,6 +17,16 @@ Three one-core nodes, 48,000 statements/s, `e2e/starvation/run.sh storm`. The bu
 
 All further figures are single runs on a shared machine with a load average of about 25, where runs of one build differ by a third.
 
+| Transactions on a whole core, still 48,000 statements/s | 8d3b8301 | Now |
+|--:|---|---|
+| 60,000 | A drain of 2.3 and 3.2 s | 1.6 s; slowest commit 0.28 s |
+| 200,000 | 22.8 s | 5.0 s; slowest commit 2.7 s, and all survived |
+| 600,000 | The node lost all 50 leaders without handoffs, before the drain | 12.8 s, and every partition was handed off |
+
+That is 21 to 27 µs per transaction at each size. The runs with 600,000, and the earlier build's with 200,000, were stopped after the drain. Two
+others ran to the end, with twice the rate of commits, which overloads the cluster. The first [lost contexts](bugs/slow-turn-counts-as-stall.md). After
+that fix all 600,000 survived a drain of 26 s, and the slowest commit took 18 s.
+
 ## What each change gave
 
 Under the quota. Each row adds to the one above, and the CPU time is the drained node's until `node drain` returned.
