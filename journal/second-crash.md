@@ -62,4 +62,5 @@ latter with 11,612 refusals, so that was not kept.
   at most about 3% of all in the trace, while new calls took under a second. That is the order of [admission](admission.md).
 - Logging takes 2.5 µs per entry, of which the largest parts are decoding, encoding and the preparation of log segments.
 - A crash before the promotion still stops the partition. On saturated one-core nodes the peers connected 20 to 80 ms after the returning node
-  had begun to serve, so the benchmark's default delay of 100 ms can hit that. It did in one run before these changes.
+  had begun to serve, so the benchmark's default delay of 100 ms can hit that. It did in one run before these changes, and in 1 of 12 after them.
+  Of those 80 ms, 49 were the peer's pause between two dials, which the returning node's connection now ends. That shortens the race, and does not remove it.

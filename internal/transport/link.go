@@ -17,6 +17,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
+	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ type link struct {
 	// conn receives the messages. It is nil until there is one, and has no socket
 	// until its dial succeeds.
 	conn *Conn
-	// cancelDial ends the last dial, which a paused process at a previous address would
+	// cancelDial ends the last dial or the pause after it, which a paused process at a previous address would
 	// otherwise prolong until handshakeTimeout.
 	cancelDial context.CancelCauseFunc
 	// remote is the process at the other end of conn, once that is known.
@@ -170,6 +171,11 @@ func (l *link) run() {
 			l.dropLocked(err)
 			l.isSilent = isTimeout(err)
 		}
+		// The peer's return ends the pause after a failed dial, since its promotions wait for this link.
+		pauseContext, endPause := context.WithCancelCause(l.network.ctx)
+		if !wasConnected {
+			l.cancelDial = endPause
+		}
 		l.mutex.Unlock()
 		if !isDropped && l.network.ctx.Err() == nil {
 			l.reportFailure(address, err)
@@ -177,7 +183,7 @@ func (l *link) run() {
 		if l.class == env.ClassData {
 			l.testControlLink(err, wasConnected)
 		}
-		time.Sleep(redialInterval - time.Since(dialTime))
+		endPause(wait.SleepUntil(pauseContext, dialTime.Add(l.network.redialPause)))
 	}
 }
 

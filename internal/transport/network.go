@@ -59,6 +59,8 @@ type Network struct {
 	options NetworkOptions
 	ctx     context.Context
 	cancel  context.CancelFunc
+	// redialPause is redialInterval, except in tests.
+	redialPause time.Duration
 	// started is closed once handler is set.
 	started chan struct{}
 	handler PeerHandler
@@ -94,7 +96,7 @@ func NewNetwork(options NetworkOptions) *Network {
 		options.IdleTimeout = defaultIdleTimeout
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{options: options, ctx: ctx, cancel: cancel, started: make(chan struct{}), peers: map[uint64]*peer{}}
+	return &Network{options: options, ctx: ctx, cancel: cancel, redialPause: redialInterval, started: make(chan struct{}), peers: map[uint64]*peer{}}
 }
 
 // Start sets the receiver of events. It is called once, before Serve.

@@ -96,3 +96,25 @@ func TestReturnOfPeerRestartsInterruptedHandshake(t *testing.T) {
 	returning.sendMessage(1, env.ClassControl, 2)
 	returning.expectMessage(t, 1, 1)
 }
+
+func TestReturnOfPeerEndsPauseAfterFailedDial(t *testing.T) {
+	sender, returning, listener := startNode(t, 1, 1, NetworkOptions{}), startNode(t, 2, 1, NetworkOptions{}), newListener(t)
+	sender.redialPause = time.Hour
+	sender.SetAddress(2, listener.Addr().String())
+	sender.sendMessage(2, env.ClassControl, 1)
+	failed, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	failed.Close()
+	control := sender.GetSender(2, env.ClassControl).(*link)
+	require.Eventually(t, func() bool {
+		control.mutex.Lock()
+		defer control.mutex.Unlock()
+		return control.conn == nil
+	}, testTimeout, time.Millisecond, "the dial has not failed")
+	go returning.serveListener(listener)
+
+	sender.sendMessage(2, env.ClassControl, 2)
+	returning.SetAddress(1, sender.getAddress())
+	returning.sendMessage(1, env.ClassControl, 3)
+	returning.expectMessage(t, 1, 2)
+}
