@@ -67,7 +67,7 @@ handoffdb bench failover --faults pause --fault-duration 2s --repeats 1 --settle
 | Its slowest payment, ms | 164, 431, 222 | **1,346**, 125, 261 |
 | The pause at 80% of three nodes' capacity: share committed within 1 s | 0.43, 0.27, 0.30 | 1.00, 0.98, 1.00 |
 
-The shared machine is worse. The last row had 0.99, 0.85 and 0.98 there, and the build before the last two changes had pauses of 1.3 and 2.2 s, and a kill of 1.7 s.
+The shared machine is worse. At capacities of 16,900 to 18,800/s, the pause's slowest payment took **1,746**, 684 and **2,173** ms there, and none failed. The last row had 0.99, 0.85, 0.98 and 0.99.
 
 With 10,000 clients in four drivers (`drafts/pause-with-many-clients.sh`, shared machine, two-node capacities of 10,900 and 13,000/s), none failed, and the slowest took **3.5 and 2.2 s**.
 That was not traced. An earlier version of the script paused a node that led few partitions, and showed at most 1 s.
