@@ -164,7 +164,10 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 		if !canRetry {
 			return txn.err
 		}
-		if err = c.router.Sleep(ctx, max(delay, c.router.AddJitter(refusalDelay))); err != nil {
+		if refusalDelay > 0 {
+			delay = txn.avoidLateRerun(ctx, max(delay, c.router.AddJitter(refusalDelay)))
+		}
+		if err = c.router.Sleep(ctx, delay); err != nil {
 			if errors.Is(txn.err, err) {
 				return txn.err
 			}
