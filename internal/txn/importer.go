@@ -122,6 +122,10 @@ func (i *importer) restoreLocks(c *transaction, writes []*api.Mutation, locks []
 
 func (i *importer) importTimers(c *transaction, timeoutMs, idleMs uint32) {
 	c.deadline = i.leader.Loop.Now() + time.Duration(timeoutMs)*time.Millisecond
+	if timeoutMs == 0 {
+		// It may have expired long before its export, so isSweepOverdue must hold for it.
+		c.deadline -= api.IdleTimeout
+	}
 	// Start makes this absolute. A renewal reaches a copy late, so it must not age.
 	c.activityTime = -time.Duration(idleMs) * time.Millisecond
 }

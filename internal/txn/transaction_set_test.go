@@ -96,3 +96,14 @@ func TestTimeoutHoldsBeforeSweepsReachTransaction(t *testing.T) {
 	f.resources.Loop.RunTurn()
 	f.requireAbort(silent.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
 }
+
+func TestSwitchDoesNotReviveExpiredTransaction(t *testing.T) {
+	f := newFixture(t)
+	late := f.begin()
+	late.header.TimeoutMs = api.ConvertToMilliseconds(time.Second)
+	late.putRow("late", "1")
+	f.Now += 2 * time.Second
+	f.resources.Loop.RunTurn()
+	f.switchLeader()
+	f.requireAbort(late.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
+}
