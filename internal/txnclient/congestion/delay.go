@@ -23,6 +23,8 @@ type delayMonitor struct {
 	// slowPartitionID is the partition of a recent slow response.
 	slowPartitionID atomic.Uint64
 	isProbing       atomic.Bool
+	// variation belongs to the task that probes.
+	variation pathVariation
 }
 
 func (m *delayMonitor) getBaseRoundTrip() time.Duration { return time.Duration(m.baseRoundTrip.Load()) }
@@ -57,7 +59,7 @@ func (w *Window) runProbes() {
 		if !isAnswered {
 			break
 		}
-		w.setBaseRoundTrip(result.nodeID, control.recordProbe(result, w.getBaseRoundTrip(), w.queue.length.Load() > 0))
+		w.setBaseRoundTrip(result.nodeID, control.recordProbe(result, w.getBaseRoundTrip(), w.queue.length.Load() > 0, &w.variation, w.platform.GetMonotonicTime()))
 		if control.limit == noLimit {
 			break
 		}
@@ -78,7 +80,7 @@ func (w *Window) probeNodes() (result probeResult, isAnswered bool) {
 	result.exchangeCount = w.exchangeCount.Load()
 	nearestID, partitionID := w.nearestID.Load(), w.slowPartitionID.Load()
 	startTime := w.platform.GetMonotonicTime()
-	dueTime, spreadTime := startTime+w.getBaseRoundTrip(), time.Duration(0)
+	dueTime, spreadTime := startTime+max(w.getBaseRoundTrip(), w.variation.getRoundTrip(startTime)), time.Duration(0)
 	w.routes.ProbeNode(mailbox, nearestID, nearestID, partitionID)
 	for now, pendingCount := startTime, 1; now < startTime+maxProbeDuration && w.routes.CheckUsable(w.background) == nil; now = w.platform.GetMonotonicTime() {
 		if spreadTime == 0 && (now >= dueTime+targetDelay || pendingCount == 0) {

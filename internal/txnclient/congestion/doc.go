@@ -12,7 +12,8 @@
 // the task also probes the replicas of a partition in use. The first answer counts, so a delay is one that all
 // nodes share. If a delay of over 100 ms changes with the number of exchanges, it is a queue, and they are limited
 // to the number that would have one of 50 ms. Otherwise the path has become longer, and the base round trip with
-// it. Shorter delays raise the limit, and remove it once no call waits.
+// it. A delay that remains at the lowest limit is the path's own variation, and is tolerated while it recurs.
+// Shorter delays raise the limit, and remove it once no call waits.
 //
 // # The queue
 //

@@ -16,6 +16,8 @@ const (
 	// maxUnchangedCount probes with the same delay raise the base round trip, even if minLimit or
 	// exchanges that wait for a lock keep the count from falling.
 	maxUnchangedCount = 4
+	// variationLifetime is how long a pathVariation lasts after the last probe that it explains.
+	variationLifetime = 10 * time.Second
 )
 
 // probeResult is the first answer to one round of probes.
@@ -37,14 +39,40 @@ type limitController struct {
 	// reference is the first of the latest slow probes with equal round trips, or zero after a prompt one.
 	reference      probeResult
 	unchangedCount int
+	// minLimitCount is the number of consecutive probes at minLimit.
+	minLimitCount int
+	// maxCount is the highest probeResult.exchangeCount.
+	maxCount int64
 	// previousBase, unless it is 0, has been replaced by the round trip of a longer path.
 	previousBase time.Duration
 }
 
-// recordProbe updates limit, and returns the new base round trip.
-func (c *limitController) recordProbe(result probeResult, base time.Duration, hasWaiters bool) time.Duration {
+// pathVariation is a round trip that a varying path has reached without a queue of the client.
+type pathVariation struct{ roundTrip, expiryTime time.Duration }
+
+// recordProbe updates limit and variation, and returns the new base round trip.
+func (c *limitController) recordProbe(result probeResult, base time.Duration, hasWaiters bool, variation *pathVariation, now time.Duration) time.Duration {
 	delay := result.roundTrip - base
-	switch {
+	if c.minLimitCount++; c.limit > minLimit {
+		c.minLimitCount = 0
+	}
+	c.maxCount = max(c.maxCount, result.exchangeCount)
+	isUnqueued := c.minLimitCount > 0 && result.exchangeCount <= 2*minLimit || c.minLimitCount >= maxUnchangedCount
+	// A queue would have become shorter with fewer exchanges.
+	isUnrelated := 2*result.exchangeCount <= c.reference.exchangeCount && result.roundTrip >= c.reference.roundTrip && delay <= maxPathDelay
+	if isUnrelated || isUnqueued && delay > targetDelay {
+		*variation = pathVariation{max(variation.getRoundTrip(now), result.roundTrip), now + variationLifetime}
+	}
+	if isUnrelated {
+		c.limit = max(c.limit, c.maxCount)
+	}
+	switch usual := variation.getRoundTrip(now); {
+	case usual > 0 && result.roundTrip <= usual+maxDelay:
+		if c.reference = (probeResult{}); delay > targetDelay {
+			variation.expiryTime = now + variationLifetime
+		}
+		c.raiseLimit(max(result.roundTrip-usual-targetDelay, 0), hasWaiters)
+		return base
 	case delay <= maxDelay:
 		c.reference = probeResult{}
 		c.raiseLimit(delay.Abs(), hasWaiters)
@@ -55,7 +83,7 @@ func (c *limitController) recordProbe(result probeResult, base time.Duration, ha
 	case (result.roundTrip - c.reference.roundTrip).Abs() > c.reference.roundTrip/10:
 		// The path was no longer if a queue follows so soon.
 		base, c.previousBase = min(base, cmp.Or(c.previousBase, base)), 0
-		c.limit, c.reference, c.unchangedCount = min(c.limit, result.scaleCount(base+targetDelay)), result, 0
+		c.limit, c.reference, c.unchangedCount = min(c.limit, result.scaleCount(max(base, usual)+targetDelay)), result, 0
 		return base
 	}
 	minCount, maxCount := min(result.exchangeCount, c.reference.exchangeCount), max(result.exchangeCount, c.reference.exchangeCount)
@@ -65,6 +93,13 @@ func (c *limitController) recordProbe(result probeResult, base time.Duration, ha
 	}
 	c.limit, c.reference, c.unchangedCount, c.previousBase = max(c.limit, maxCount), probeResult{}, 0, base
 	return result.roundTrip
+}
+
+func (v *pathVariation) getRoundTrip(now time.Duration) time.Duration {
+	if now >= v.expiryTime {
+		return 0
+	}
+	return v.roundTrip
 }
 
 func (c *limitController) raiseLimit(delay time.Duration, hasWaiters bool) {

@@ -82,3 +82,23 @@ func TestLongerRoundTripOfClientDoesNotLimitItsRate(t *testing.T) {
 		s.requireCommits(startTime+4*time.Second, 4*latency)
 	})
 }
+
+func TestVaryingRoundTripOfClientDoesNotLimitItsRate(t *testing.T) {
+	t.Parallel()
+	for _, bounds := range [][2]time.Duration{{100 * time.Millisecond, 300 * time.Millisecond}, {120 * time.Millisecond, 180 * time.Millisecond}} {
+		runOverloadScript(t, paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
+			const rate, settleDuration, duration = 120, 5 * time.Second, 5 * time.Second
+			link := s.addClientLink(1 << 30)
+			s.offerLoad(rate, time.Second, paymentTimeout)
+			for offset := time.Duration(0); offset < settleDuration+duration; offset += 50 * time.Millisecond {
+				s.Schedule(offset, func() { link.latency = s.DrawDuration(bounds[0], bounds[1]) })
+			}
+			startTime := s.Now + settleDuration
+			s.offerLoad(rate, settleDuration+duration, paymentTimeout)
+			goodput := s.getGoodput(startTime, duration)
+			t.Logf("goodput %.0f/s, slowest payment %v", goodput, s.measureMaxLatency(startTime-settleDuration))
+			s.Require(goodput >= 0.85*rate, "goodput is %.0f/s, expected at least 85%% of %v/s", goodput, rate)
+			s.requireCommits(0, paymentTimeout)
+		})
+	}
+}
