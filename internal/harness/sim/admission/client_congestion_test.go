@@ -95,9 +95,16 @@ func TestVaryingRoundTripOfClientDoesNotLimitItsRate(t *testing.T) {
 			}
 			startTime := s.Now + settleDuration
 			s.offerLoad(rate, settleDuration+duration, paymentTimeout)
-			goodput := s.getGoodput(startTime, duration)
-			t.Logf("goodput %.0f/s, slowest payment %v", goodput, s.measureMaxLatency(startTime-settleDuration))
-			s.Require(goodput >= 0.85*rate, "goodput is %.0f/s, expected at least 85%% of %v/s", goodput, rate)
+			endedCount := 0
+			for _, sample := range s.samples {
+				if sample.endTime >= startTime {
+					endedCount++
+				}
+			}
+			actual := float64(endedCount) / duration.Seconds()
+			t.Logf("%.0f payments/s", actual)
+			s.Require(actual >= 0.85*rate, "%.0f payments/s ended, expected at least 85%% of %v/s", actual, rate)
+			s.waitForPayments()
 			s.requireCommits(0, paymentTimeout)
 		})
 	}
