@@ -48,5 +48,5 @@ In the simulator, a link at three times its capacity keeps 97% of that as goodpu
 ## A round trip that varies
 
 A model tester found that a path of 100 to 300 ms, without any queue, held a client at 16 exchanges and 40 payments/s, and failed payments. Each change of over 10% passed for a queue.
-A delay that remains at the lowest limit, or with half the exchanges, is now the path's variation, and is tolerated while it recurs. `TestVaryingRoundTripOfClientDoesNotLimitItsRate` covers that.
-It offers 120 payments/s, since the simulator's small permit window allows that client only 190, also without this limit. A wrong judgement tolerates a queue of up to 400 ms.
+A delay that remains at the lowest limit, or with half the exchanges, is now the path's variation, and is tolerated while it recurs. `TestRoundTripThatVariesWithoutQueueDoesNotKeepLimitLow` covers that; one of its 50 seeds has a second, brief dip.
+The simulator cannot show it, since its small permit window allows such a client only 190 payments/s. A wrong judgement tolerates a queue of up to 400 ms.
