@@ -28,8 +28,6 @@ type commitState struct {
 	hasUnsafeRecoveryTag bool
 	// hasLossCounts is set unless a gateway of format version 3 has encoded the token.
 	hasLossCounts bool
-	// mayHaveUnansweredCommit is set once a completed Commit call had another copy that a leader may have executed.
-	mayHaveUnansweredCommit bool
 	// commitDigest identifies the operations of a detached commit, and is otherwise 0.
 	commitDigest uint64
 	// outcome is a final answer to Commit or Status.

@@ -281,7 +281,7 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 	code := router.GetErrorCode(p.call.Err)
 	isDenied := code == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED
 	t.isCommitRepeated = t.isCommitRepeated || statement == nil && p.call.Err != nil && code != api.ErrorCode_ERROR_CODE_OVERLOADED && !isDenied
-	t.mayHaveUnansweredCommit = t.mayHaveUnansweredCommit || statement == nil && p.call.MayHaveExecutedOtherCopy()
+	p.mayHaveUnansweredCommit = p.mayHaveUnansweredCommit || statement == nil && p.call.MayHaveExecutedOtherCopy()
 	switch {
 	case code == api.ErrorCode_ERROR_CODE_RANGE_CHANGED:
 		return t.handleRangeChange(ctx, batch, p)
@@ -308,7 +308,7 @@ func (t *Txn) handleCall(ctx context.Context, batch *router.Batch, p *participan
 		return t.convertRouterError(p.call.Err)
 	case p.call.Response.BusyKey != nil:
 		return t.handleBusyKey(p, statement == nil)
-	case p.call.Response.HasStaleLossCount && !t.mayHaveUnansweredCommit && !t.isDetached():
+	case p.call.Response.HasStaleLossCount && !p.mayHaveUnansweredCommit && !t.isDetached():
 		// No leader has executed a copy of the commit for p, and none will.
 		t.isCommitSent = false
 		return &AbortedError{t.id, fmt.Errorf("%w: partition %d has been recovered with a loss of data", ErrContextLost, p.span.Id)}

@@ -32,6 +32,8 @@ type participant struct {
 	isFirstCall bool
 	// needsAbortRecord is set if a statement that would open a context may still be in transit.
 	needsAbortRecord bool
+	// mayHaveUnansweredCommit is set once a completed Commit call for these keys had another copy that a leader may have executed.
+	mayHaveUnansweredCommit bool
 	// registration keeps the context alive. A participant that was split from
 	// another has none before its first request, because that of its parent covers it.
 	registration *txnclient.Registration
@@ -224,6 +226,7 @@ func (p *participant) clonePart(span *api.Descriptor) *participant {
 		log:            filterLog(p.log, span),
 		replay:         filterLog(p.replay, span),
 	}
+	part.mayHaveUnansweredCommit = p.mayHaveUnansweredCommit
 	// The part's context may have inherited the current statement's number, so it must answer that statement.
 	part.answeredStatementNumber, part.mustReceiveStatement = p.answeredStatementNumber, p.answeredStatementNumber != 0 && p.hasStatement()
 	// An unanswered statement may have executed before the split. Its writes are
