@@ -68,6 +68,8 @@ var permissions = map[protoreflect.Name]struct {
 
 	"read_changes": {applicationsAndReaders, fieldUses{
 		"read_changes.queries.start": useRangeStart, "read_changes.queries.end": useKey, "read_changes.queries.position.transaction_id": useUnchecked,
+		// It only raises the start of the query.
+		"read_changes.queries.position.resume_key": useUnchecked,
 	}},
 	"get_feeds": {readers, nil}, "update_feed": {}, "sync_feeds": {},
 	"get_snapshots": {readers, nil}, "update_snapshot": {}, "sync_snapshots": {},
