@@ -119,6 +119,7 @@ func (m *Manager) initialize(partition *storage.Partition, locks *lock.Table[*tr
 
 	leader := &m.leader
 	m.clients = clientMonitor{leader: leader, leases: m.Leases}
+	m.transactions.leases = m.Leases
 	m.rows = rowView{leader: leader}
 	m.escrow = pendingAdds{locks: locks, rows: &m.rows}
 	m.queues = keyQueues{leader: leader, locks: locks, contendedKeys: &m.contendedKeys, baseline: &m.turnBaseline, refuseWaiter: m.refuseWaiter}
@@ -139,6 +140,7 @@ func (m *Manager) Start(replica Replica, handoff [][]byte) {
 	for _, c := range m.transactions.Members() {
 		c.creationTime = c.activityTime + m.Loop.Now()
 		c.activityTime += m.clients.getTime()
+		m.transactions.recordTimers(c)
 	}
 	m.Metrics.Add(metrics.ContextsHandedOff, int64(m.transactions.Len()))
 	m.restorePrepared()

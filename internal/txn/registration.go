@@ -188,6 +188,7 @@ func (m *Manager) handleKeepAlive(call Call, keepAlive *api.KeepAlive) {
 		}
 		if c := m.transactionsByID[api.TransactionID(id)]; c != nil {
 			c.activityTime, c.timeline.client = m.clients.getTime(), cmp.Or(c.timeline.client, call.GetClient())
+			m.transactions.recordTimers(c)
 			if c.state == stateAborted {
 				m.retainAbortCause(c)
 			}

@@ -88,6 +88,7 @@ func (m *Manager) handleTransactional(call Call, header *api.TransactionHeader) 
 		c.call.Respond(nil)
 	}
 	c.call, c.sequence, c.activityTime, c.leaseKey = call, header.Sequence, m.clients.getTime(), getLeaseKey(header)
+	m.transactions.recordTimers(c)
 	switch {
 	case m.refuseIfCommitMayBeLost(c):
 	case c.state == stateAborted:

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/txn/lease"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
@@ -106,4 +107,58 @@ func TestSwitchDoesNotReviveExpiredTransaction(t *testing.T) {
 	f.resources.Loop.RunTurn()
 	f.switchLeader()
 	f.requireAbort(late.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
+}
+
+func TestLiveTransactionsDelayNoExpiry(t *testing.T) {
+	const liveCount = 80 * maxSweptOpenCount
+	const maxDelay = maxRenewedSweepDelay + 2*service.SweepInterval
+	for _, hasSwitch := range []bool{false, true} {
+		f := newFixture(t)
+		var keptIDs [][]byte
+		for number := range uint64(liveCount) {
+			txn := f.beginInSession(number + 1)
+			if number%2 == 0 {
+				txn.header.SessionId, txn.header.SessionNumber, keptIDs = 0, 0, append(keptIDs, txn.header.Id)
+			}
+			txn.putRow(fmt.Sprint(number), "1")
+		}
+		requireOpenCount := func(duration time.Duration, maxNumber uint64, expected int, reason string) {
+			for range duration / service.SweepInterval {
+				f.resources.Leases.RenewLease(&api.RenewLease{SessionId: testSessionID, Sequence: uint64(f.Now + 1), RangeBounds: []uint64{1, maxNumber}}, "", f.Now)
+				f.send(&api.Request{Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{TransactionIds: keptIDs}}})
+				f.advanceTime(service.SweepInterval)
+			}
+			require.Equal(t, expected, f.manager.GetOpenCount(), "%s, with hasSwitch %t", reason, hasSwitch)
+		}
+		f.beginIdleTransaction()
+		late := f.begin()
+		late.header.TimeoutMs = api.ConvertToMilliseconds(time.Second)
+		if late.putRow("late", "1"); hasSwitch {
+			f.switchLeader()
+		}
+		requireOpenCount(time.Second+2*service.SweepInterval, liveCount, liveCount+1, "one timeout has passed")
+		requireOpenCount(api.IdleTimeout, liveCount, liveCount, "one client is silent")
+		requireOpenCount(maxDelay, liveCount-1, liveCount-1, "the renewals omit one transaction")
+	}
+}
+
+// BenchmarkSweepOfRenewedTransactions is the worst sweep: every transaction is due, and needs its lease.
+func BenchmarkSweepOfRenewedTransactions(b *testing.B) {
+	const transactionCount, sessionCount, now = 600_000, 3000, 2 * api.IdleTimeout
+	set := transactionSet{leases: &lease.Table{}}
+	for number := range uint64(transactionCount) {
+		c := &transaction{}
+		c.deadline, c.expiresWhenIdle, c.leaseKey = time.Hour, true, lease.Key{SessionID: 1 + number%sessionCount, Number: 1 + number}
+		set.addTransaction(c)
+		set.recordTimers(c)
+		set.leases.RenewLease(&api.RenewLease{SessionId: c.leaseKey.SessionID, Sequence: 1, RangeBounds: []uint64{1, transactionCount}}, "", now)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		for index := range set.summaries {
+			set.summaries[index].sweepTime = 0
+		}
+		b.StartTimer()
+		require.Len(b, slices.Collect(set.listDue(now)), maxSweptOpenCount-reservedVisitCount)
+	}
 }

@@ -8,7 +8,7 @@
 
 **Fix.** The timeout grows with the node's wait for a CPU, up to the existing 3 s. A sweep skips the open transactions that cannot expire yet, and visits at most 256 others per partition.
 
-**Cost.** A starved node reports a stuck disk later, in proportion. A partition finds at most 512 expired transactions per second, and one that its client's renewals have stopped naming up to 2 s late. A request that waits for their locks aborts them as before.
+**Cost.** A starved node reports a stuck disk later, in proportion. A partition finds at most 512 expired transactions per second, and one that its client's renewals have stopped naming up to 2 s late. A request that waits for their locks aborts them as before. Live transactions then [delayed the expiry of others](live-transactions-delay-expiry.md).
 
 **Tests.** `TestTurnThatLacksCPUTimeIsNoStall`, `TestSweepsSkipTransactionsThatCannotExpire` and `TestSweepsTakeTurnsAmongManyDueTransactions`.
 
