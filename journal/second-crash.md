@@ -64,3 +64,6 @@ latter with 11,612 refusals, so that was not kept.
 - A crash before the promotion still stops the partition. On saturated one-core nodes the peers connected 20 to 80 ms after the returning node
   had begun to serve, so the benchmark's default delay of 100 ms can hit that. It did in one run before these changes, and in 1 of 12 after them.
   Of those 80 ms, 49 were the peer's pause between two dials, which the returning node's connection now ends. That shortens the race, and does not remove it.
+
+`TestKnownIssueCrashDuringCatchUpDelaysPayments` crashes the second node as soon as the first is promoted. The simulator needs a longer absence than real nodes: its
+slowest payment took 0.9 to 1.9 s after 7 s, 1.7 to 3.7 s after 15 s, and 19 to 22 s after the test's 30 s, against 0.3 s without a catch-up. Those runs were not traced.

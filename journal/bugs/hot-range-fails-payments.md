@@ -1,6 +1,7 @@
 # `bench hot-range` fails payments, and its slowest take over 10 s
 
 **Found by** the benchmark: 2 to 5% of its payments failed, and the slowest took 12 to 14 s. It is traced, and only partly fixed.
+`TestKnownIssueHotRangeRefusesAndDelaysPayments` shows the rest at twice the capacity. At 1.5 times, 1 of 12 simulated runs had refusals, and 3 took over 10 s.
 
 ## Causes
 

@@ -35,6 +35,6 @@ Three alternating saturated runs on five CPUs, before and after this fix, the ea
 | Credits per second on one account | 20,805, 25,276, 22,801 | 22,298, 25,518, 28,974 |
 | 300 clients with 8,000 payments in flight, two runs: slowest | 18.4 and 22.2 s, with 26 failed | 10.6 and 4.9 s |
 
-**Limits.** With a round trip of 2 s for 28 s, the slow client itself failed 37 to 120 of its 30,000 payments, nearly all for lack of a permit. A node needs four transactions of a session within 10 s of each other. A gateway's callers have no session. A process whose clock is over 500 ms behind, and all of whose transactions pause as long, counts as slow.
+**Limits.** With a round trip of 2 s for 28 s, the slow client itself failed 37 to 120 of its 30,000 payments, nearly all for lack of a permit. A node needs four transactions of a session within 10 s of each other. A gateway's callers have no session. A process whose clock is over 500 ms behind, and all of whose transactions pause as long, counts as slow. Once a client has recovered, its older reruns pass a payment that is still waiting: `TestKnownIssueRecoveredSlowClientOvertakesWaiter`.
 
 **Tests.** `TestSlowClientDelaysNoOtherClientAndCommitsAfterwards`, `TestSlowClientIsDetectedBeforeItsSecondRequestsArrive`. `TestDistantClientGetsTurnsOnKeyThatIsAlwaysAwaited` and `TestClientThatPausesBetweenStatementsKeepsItsLocks` guard the exceptions.

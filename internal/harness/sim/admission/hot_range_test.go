@@ -33,29 +33,33 @@ func newRangePattern(prefix []byte, distantFraction float64) keyPattern {
 }
 
 func runHotRangeScript(t *testing.T, seedCount uint64, loopCount int, pattern keyPattern, body func(*hotRangeScript)) {
-	config := sim.NewScriptConfig()
-	// With overloadSlowdown, the flush of a default write buffer would count as a stall.
-	config.LoopCount, config.Settings.WriteBufferBytes = loopCount, 32<<10
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("loops ", loopCount, " seed ", *sim.FirstSeed+seed), func(t *testing.T) {
 			t.Parallel()
-			runOverloadSeed(t, *sim.FirstSeed+seed, config, paymentKind{}, 4, func(s *overloadScript) {
-				s.drawKeys = pattern
-				script := &hotRangeScript{s, 1.5 * s.measureCapacity()}
-				s.StartControllers(placement.DefaultSettings())
-				// The controller of an idle cluster pauses its observations.
-				s.SleepFor(s.DrawDuration(5*time.Second, 15*time.Second))
-				body(script)
-				s.waitForPayments()
-				s.requireOnlyRefusals()
-				for _, store := range s.clients {
-					for cause, count := range store.GetStatistics().Aborts {
-						s.Require(count == 0, "%d attempts aborted with the cause %v, expected none", count, cause)
-					}
-				}
-			})
+			runHotRangeSeed(t, *sim.FirstSeed+seed, loopCount, pattern, body)
 		})
 	}
+}
+
+func runHotRangeSeed(t *testing.T, seed uint64, loopCount int, pattern keyPattern, body func(*hotRangeScript)) {
+	config := sim.NewScriptConfig()
+	// With overloadSlowdown, the flush of a default write buffer would count as a stall.
+	config.LoopCount, config.Settings.WriteBufferBytes = loopCount, 32<<10
+	runOverloadSeed(t, seed, config, paymentKind{}, 4, func(s *overloadScript) {
+		s.drawKeys = pattern
+		script := &hotRangeScript{s, 1.5 * s.measureCapacity()}
+		s.StartControllers(placement.DefaultSettings())
+		// The controller of an idle cluster pauses its observations.
+		s.SleepFor(s.DrawDuration(5*time.Second, 15*time.Second))
+		body(script)
+		s.waitForPayments()
+		s.requireOnlyRefusals()
+		for _, store := range s.clients {
+			for cause, count := range store.GetStatistics().Aborts {
+				s.Require(count == 0, "%d attempts aborted with the cause %v, expected none", count, cause)
+			}
+		}
+	})
 }
 
 func (s *hotRangeScript) countSplits() uint64 { return s.SumNodeMetric("splits") / 3 }
@@ -83,6 +87,25 @@ func TestHotRangeReachesGoodputBySplitsAndTransfers(t *testing.T) {
 	for _, loopCount := range []int{2, 4} {
 		runHotRangeScript(t, 2, loopCount, newRangePattern(sim.FirstKey, 0.2), (*hotRangeScript).requireRecovery)
 	}
+}
+
+// Expected to fail: a range with twice the capacity of one partition must be split before payments are refused, or wait for over 10 s.
+func TestKnownIssueHotRangeRefusesAndDelaysPayments(t *testing.T) {
+	t.Parallel()
+	sim.SearchSeedsForKnownIssue(t, 15, func(seed uint64) (isShown bool, actual any) {
+		refusalCount, maxLatency := 0, time.Duration(0)
+		runHotRangeSeed(t, seed, 2, newRangePattern(sim.FirstKey, 0.2), func(s *hotRangeScript) {
+			startTime := s.Now
+			s.offerLoad(s.rate*4/3, 12*time.Second, paymentTimeout)
+			maxLatency = s.measureMaxLatency(startTime)
+			for _, sample := range s.samples {
+				if sample.err != nil {
+					refusalCount++
+				}
+			}
+		})
+		return refusalCount > 0 && maxLatency > 10*time.Second, fmt.Sprintf("%d refusals and a latency of %v", refusalCount, maxLatency)
+	})
 }
 
 func TestIncreasingKeysCauseNoSplit(t *testing.T) {

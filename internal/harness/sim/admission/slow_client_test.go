@@ -97,6 +97,34 @@ func TestSlowClientDelaysNoOtherClientAndCommitsAfterwards(t *testing.T) {
 	}
 }
 
+// Expected to fail: a payment that is waiting when another client recovers from a slow link must not wait for that client's backlog.
+func TestKnownIssueRecoveredSlowClientOvertakesWaiter(t *testing.T) {
+	t.Parallel()
+	const faultDuration, holdDuration = 6 * time.Second, 400 * time.Millisecond
+	sim.SearchKnownIssue(t, 5, sim.NewScriptConfig(), func(s *sim.Script) (isShown bool, actual any) {
+		healthy, slow := newRemoteStream(s, 1), newRemoteStream(s, 1)
+		// The holder is the oldest transaction, so no rerun wounds it.
+		holder := s.BeginWithLocks(sim.FirstKey)
+		healthy.startArrivals(30, time.Second+faultDuration)
+		slow.startArrivals(40, time.Second+faultDuration)
+		s.SleepFor(time.Second)
+		setRoundTrip(s, slow.host.ID, 200*time.Millisecond)
+		s.SleepFor(faultDuration)
+		_, _, err := holder.GetForUpdate(s.NewContext(), []byte("b0"))
+		s.RequireSuccess("lock the payee", err)
+		startTime := s.Now
+		healthy.startRemotePayment()
+		s.SleepFor(10 * time.Millisecond)
+		setRoundTrip(s, slow.host.ID, 0)
+		s.SleepFor(holdDuration)
+		s.RequireSuccess("commit the holder", holder.Commit(s.NewContext()))
+		holdTime := s.Now - startTime
+		latency, _ := healthy.requireCommits(startTime)
+		slow.requireCommits(startTime)
+		return latency-holdTime >= time.Second, latency - holdTime
+	})
+}
+
 func TestSlowClientIsDetectedBeforeItsSecondRequestsArrive(t *testing.T) {
 	t.Parallel()
 	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {

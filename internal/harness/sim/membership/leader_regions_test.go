@@ -50,6 +50,34 @@ func TestLeadersFollowRegionOrder(t *testing.T) {
 	})
 }
 
+// Expected to fail: each of two preferred nodes must lead partitions on both of its loops.
+func TestKnownIssuePreferredNodesLeadOnOneLoopEach(t *testing.T) {
+	t.Parallel()
+	const loopCount, partitionCount = 2, 12
+	config := newRegionsConfig("a/1", "a/2", "b/1", "b/2", "c/1")
+	config.LoopCount, config.Policy.ReplicaCount, config.SplitKeys = loopCount, api.MaxVoterCount, nil
+	for index := range partitionCount - 1 {
+		config.SplitKeys = append(config.SplitKeys, string(rune('b'+index)))
+	}
+	result := sim.RunScenario(*sim.FirstSeed, sim.GetTraceWriter(), func(c *sim.Cluster) {
+		c.StartNodes(config)
+		s := &sim.Script{Cluster: c, Admin: c.Control.ConnectAdmin()}
+		s.StartControllers(placement.DefaultSettings())
+		s.SleepFor(2 * preferenceDuration)
+		// leaderCounts is indexed by node ID minus 1, and by loop.
+		var leaderCounts [2][loopCount]int
+		for id := uint64(1); id <= partitionCount; id++ {
+			leaderID := s.LocatePartition(id).LeaderId
+			s.Require(leaderID == 1 || leaderID == 2, "node %d leads partition %d, expected node 1 or 2", leaderID, id)
+			leaderCounts[leaderID-1][id%loopCount]++
+		}
+		s.ExpectKnownIssue(slices.Contains(leaderCounts[0][:], 0) && slices.Contains(leaderCounts[1][:], 0), leaderCounts)
+	})
+	if result.Failure != nil {
+		t.Fatalf("seed %d failed %v", *sim.FirstSeed, result.Failure)
+	}
+}
+
 func TestPolicyReachesAbsentNodeAndSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, newRegionsConfig("c/1", "b/1", "a/1"), 2, func(s *sim.Script) {
