@@ -58,6 +58,7 @@ var plantedScenarios = []struct {
 	{"TestRegionOutageSeeds", runRegionOutageSeed, plantedRegionBugs},
 	{"TestDelayedSealSeeds", runDelayedSealSeed, plantedSealBugs},
 	{"TestUnservedTermSeeds", runUnservedTermSeed, plantedUnservedTermBugs},
+	{"TestVolatileHandoffSeeds", runVolatileHandoffSeed, plantedVolatileHandoffBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},
