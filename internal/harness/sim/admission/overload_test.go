@@ -240,7 +240,7 @@ func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
 // A flush of the whole write buffer would take these loops 350 ms.
 func TestFlushDelaysNoPaymentAfterOverload(t *testing.T) {
 	t.Parallel()
-	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+3; seed++ {
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+30; seed++ {
 		runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKind{isOneShot: true}, 10, func(s *overloadScript) {
 			capacity := s.measureCapacity()
 			s.offerLoad(2*capacity, 3*time.Second, paymentTimeout)

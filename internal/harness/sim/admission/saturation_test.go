@@ -78,7 +78,7 @@ func measureLatencyAfterCrash(t *testing.T, seed uint64, absence time.Duration) 
 func TestCrashDuringCatchUpDelaysPaymentsBriefly(t *testing.T) {
 	t.Parallel()
 	const maxLatency = 5 * time.Second
-	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+2; seed++ {
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+20; seed++ {
 		if latency := measureLatencyAfterCrash(t, seed, 10*time.Second); latency > maxLatency {
 			t.Errorf("seed %d: the slowest payment took %v, expected at most %v", seed, latency, maxLatency)
 		}
@@ -100,7 +100,7 @@ func TestSaturatedClientLinkLeavesNoOutcomeUnknown(t *testing.T) {
 func TestOverloadedNodeReleasesLocksOfSilentClient(t *testing.T) {
 	t.Parallel()
 	const maxDuration = 3 * time.Second
-	for seed := range uint64(2) {
+	for seed := range uint64(20) {
 		runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), paymentKinds[3], manyClientCount, func(s *overloadScript) {
 			rate := 10 * s.measureCapacity()
 			holderHost := s.AddHost()
