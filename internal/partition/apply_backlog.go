@@ -14,7 +14,7 @@ import (
 // See journal/second-crash.md.
 
 const (
-	// applyBacklogFactor times Settings.NodeLogBytes bounds the apply backlogs of a node.
+	// applyBacklogFactor times a loop's share of Settings.NodeLogBytes bounds its apply backlogs.
 	applyBacklogFactor = 4
 	// applyStepDivisor divides Settings.BulkBytes into the entries of a step, about a millisecond of payments.
 	applyStepDivisor = 4
@@ -73,7 +73,9 @@ func (r *replica) loadNewEntries(entries []raftlog.Entry) {
 	w, settings := r.worker, &r.worker.replicaStore.Settings
 	previousBytes := r.backlog.byteCount
 	r.countBacklogBytes()
-	isFull := r.backlog.byteCount > settings.ReplicaLogBytes || w.backlogs.byteCount > applyBacklogFactor*settings.NodeLogBytes/w.replicaStore.LoopCount
+	// A checkpoint logs the backlogs again, and the disk has room for only a few of its intervals.
+	maxLoopBytes := min(applyBacklogFactor*settings.NodeLogBytes, int(settings.CheckpointBytes)/w.replicaStore.LoopCount)
+	isFull := r.backlog.byteCount > settings.ReplicaLogBytes || w.backlogs.byteCount > maxLoopBytes || w.isDiskFull()
 	if isFull || entries[0].Index > r.backlog.catchUpIndex {
 		r.releaseBacklog(r.backlog.byteCount - previousBytes)
 	}

@@ -92,6 +92,18 @@ func TestApplyBacklogIsBounded(t *testing.T) {
 	})
 }
 
+// A checkpoint logs the backlog again, and its interval follows the size of the disk.
+func TestApplyBacklogFitsInCheckpointInterval(t *testing.T) {
+	t.Parallel()
+	const maxUnappliedCount = 400
+	config := sim.NewScriptConfig()
+	config.Settings.CheckpointBytes, config.Settings.PeerWindowBytes = 300*maxUnappliedCount/2, 32<<10
+	sim.RunScriptSeeds(t, config, 2, func(s *sim.Script) {
+		_, count, _ := crashDuringCatchUp(s)
+		s.Require(count <= maxUnappliedCount, "node 3 has %d unapplied entries, expected at most %d", count, maxUnappliedCount)
+	})
+}
+
 // Node 1 wins partition 2 while node 3 lacks entries, and then has more load than it can serve.
 func TestSaturatedWinnerOfFailoverHandsOffToReturnedVoter(t *testing.T) {
 	t.Parallel()
