@@ -84,3 +84,19 @@ func TestLastingOverloadStartsPreemptionWithoutStarvation(t *testing.T) {
 	n.runUntil(t, n.scheduler.IsPreempting)
 	require.InDelta(t, minOverloadDuration, n.now-startTime, float64(minOverloadDuration/10))
 }
+
+func TestLongPreemptionAdmitsFirstRequestsOfQueuedPartitions(t *testing.T) {
+	n, _ := newOverloadedNode(t, true)
+	var last *testLeader
+	for range 50 {
+		last = n.addLeader(100_000)
+		last.switcher.StartSwitch(targetID)
+	}
+	request := &api.Request{Body: &api.Request_Statement{Statement: &api.Statement{Header: &api.TransactionHeader{}}}}
+	n.runUntil(t, n.scheduler.IsPreempting)
+	require.False(t, last.switcher.AdmitRequest(request))
+	endTime := n.now + time.Second
+	n.runUntil(t, func() bool { return n.now > endTime })
+	require.True(t, n.scheduler.IsPreempting())
+	require.True(t, last.switcher.AdmitRequest(request))
+}

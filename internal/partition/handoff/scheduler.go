@@ -56,6 +56,8 @@ type Scheduler struct {
 	buffer           []byte
 	isChunkScheduled bool
 	isPreempting     atomic.Bool
+	// preemptionTime is when isPreempting was last set.
+	preemptionTime time.Duration
 	// overloadTime is when the backlog reached minOverloadBacklog during a copy, or 0.
 	overloadTime time.Duration
 	// switchCount rotates the targets of a drain.

@@ -151,7 +151,7 @@ func (s *Switcher) AdmitRequest(request *api.Request) bool {
 func (s *Switcher) admitDuringSwitch(request *api.Request) bool {
 	header := cmp.Or(request.GetStatement().GetHeader(), request.GetCommit().GetHeader())
 	isNewTransaction := header != nil && header.Epoch == 0 && !header.Started
-	if s.preemptsRequests() && (isNewTransaction || request.HasPermit()) {
+	if s.parksFirstRequests() && (isNewTransaction || request.HasPermit()) {
 		// This loop would refuse it, and its client would back off for longer than the switch takes.
 		s.attempt.copy.hasParkedStatement = true
 		return false
