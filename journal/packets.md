@@ -1,5 +1,9 @@
 # Packets per payment
 
+**The largest change below was removed again:** answers no longer return on the leader's connection. Its code is in 547e2f85 and b9218c2b. The figures marked "after" include it, so by the single gains about a sixth of the segments is saved, not a third. That was not measured again.
+
+With a node's link limited to less than its traffic, the slowest payment took 6.6 s in one run, and in another 28.7 s with 6,794 failures. It took 1.4 s at 8d3b8301, and 1.1 s with only that change disabled, in one run each. The likely cause is that the answers no longer queued behind the other leaders' appends, so the node's commits looked prompt while its clients waited. Bringing the change back needs another signal of a saturated link.
+
 ## Problem
 
 On 600 nodes, the network tunnel took 30% of the servers' cores and the nodes 19% ([where-time-goes.md](where-time-goes.md)). Its cost is per packet, and at 250

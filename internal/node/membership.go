@@ -79,18 +79,10 @@ type gatedNetwork struct {
 }
 
 func (g gatedNetwork) GetSender(nodeID uint64, class env.Class) env.Sender {
-	return g.gateSender(g.Network.GetSender(nodeID, class))
-}
-
-func (g gatedNetwork) GetReplySender(nodeID uint64) env.Sender {
-	return g.gateSender(g.Network.GetReplySender(nodeID))
-}
-
-func (g gatedNetwork) gateSender(sender env.Sender) env.Sender {
 	if g.node.isExcluded() || g.node.isSilenced.Load() {
 		return discardingSender{}
 	}
-	return sender
+	return g.Network.GetSender(nodeID, class)
 }
 
 type discardingSender struct{}

@@ -12,8 +12,7 @@ import (
 // gathers the turn's Raft messages to each node in frames.
 //
 // Invariant: the messages to a node keep their order, whether or not they are in a frame. A probe
-// must arrive behind the earlier appends, and so must the request to take over. The exception is a
-// frame of only acknowledgements and heartbeat responses, which ends a turn and takes the reply sender.
+// must arrive behind the earlier appends, and so must the request to take over.
 type outbox struct {
 	network env.Network
 	// senders is in the order of their first messages.
@@ -32,8 +31,6 @@ type outbox struct {
 type peerFrame struct {
 	consensus.FrameWriter
 	nodeID uint64
-	// needsOrder is set if the frame has a leader's message.
-	needsOrder bool
 }
 
 func newOutbox(network env.Network) *outbox {
@@ -54,7 +51,7 @@ func (o *outbox) sendMessage(sender env.Sender, message proto.Message) {
 // sendToPeer is sendMessage for another node.
 func (o *outbox) sendToPeer(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
 	if frame := o.framesByNodeID[nodeID]; frame != nil && class == env.ClassData {
-		o.sendFrame(frame, true)
+		o.sendFrame(frame)
 	}
 	o.sendMessage(o.network.GetSender(nodeID, class), message)
 }
@@ -69,29 +66,22 @@ func (o *outbox) addToFrame(partitionID uint64, message *consensus.Message, enve
 	if frame.IsEmpty() {
 		o.openFrames = append(o.openFrames, frame)
 	}
-	frame.needsOrder = frame.needsOrder || message.IsFromLeader()
 	if frame.AddMessage(partitionID, message, envelope); frame.IsFull() {
-		o.sendFrame(frame, true)
+		o.sendFrame(frame)
 	}
 }
 
-// sendFrame uses the reply sender only without needsOrder, and if the turn writes to the other sender for nothing else.
-func (o *outbox) sendFrame(frame *peerFrame, needsOrder bool) {
-	if frame.IsEmpty() {
-		return
+func (o *outbox) sendFrame(frame *peerFrame) {
+	if !frame.IsEmpty() {
+		o.frameBody.RaftFrame = frame.TakeFrame()
+		// The sender must not be kept: the network silences a node that has left, or is storing its stop receipt.
+		o.sendMessage(o.network.GetSender(frame.nodeID, env.ClassData), &o.frameMessage)
 	}
-	// The sender must not be kept: the network silences a node that has left, or is storing its stop receipt.
-	sender := o.network.GetSender(frame.nodeID, env.ClassData)
-	if !needsOrder && !o.isQueued[sender] {
-		sender = o.network.GetReplySender(frame.nodeID)
-	}
-	o.frameBody.RaftFrame, frame.needsOrder = frame.TakeFrame(), false
-	o.sendMessage(sender, &o.frameMessage)
 }
 
 func (o *outbox) sendOpenFrames() {
 	for _, frame := range o.openFrames {
-		o.sendFrame(frame, frame.needsOrder)
+		o.sendFrame(frame)
 	}
 	o.openFrames = o.openFrames[:0]
 }

@@ -69,7 +69,11 @@ func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
 	}
 	context.AfterFunc(limited.Context, conn.Abort)
 	// The reader's coroutine leaves the handshake's large stack behind.
-	s.startReader(conn, socket, func() {
+	reader := s.runtime.selectPoller(conn).NewReader(socket)
+	if conn.GetClass() != env.ClassBulk {
+		conn.SetReadScheduler(reader)
+	}
+	reader.Start(func() {
 		defer limited.Close()
 		serve := func(conn *transport.Conn) error { return s.serveClient(conn, limited, hadIdentity) }
 		if conn.IsPeer() {
@@ -81,15 +85,6 @@ func (s *Server) acceptConnection(tcp *net.TCPConn, limited *connlimit.Conn) {
 			s.warn("closed connection", "remote", tcp.RemoteAddr(), "peer", conn.GetRemote().NodeID, "error", err)
 		}
 	})
-}
-
-// startReader runs read as the coroutine that reads conn.
-func (s *Server) startReader(conn *transport.Conn, socket syscall.RawConn, read func()) {
-	reader := s.runtime.selectPoller(conn).NewReader(socket)
-	if conn.GetClass() != env.ClassBulk {
-		conn.SetReadScheduler(reader)
-	}
-	reader.Start(read)
 }
 
 func (s *Server) hasClusterIdentity() bool { return s.node.GetClusterRecord().GetIdentity() != "" }

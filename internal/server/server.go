@@ -256,7 +256,6 @@ func (s *Server) startNetwork(table *processepoch.Table) error {
 	options := transport.NetworkOptions{
 		Local: *local, Epochs: table, Gate: s.gate, HandleConflict: s.handleConflict,
 		GetTLS: s.getTLSConfig, AddressOverrides: s.config.PeerAddresses, Logger: s.logger,
-		Authorize: s.acceptor.Authorize, StartReader: s.startReader,
 	}
 	if s.credentials != nil {
 		options.WatchConnection = s.credentials.WatchConnection

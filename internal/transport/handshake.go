@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
@@ -77,8 +76,6 @@ type hello struct {
 	Program string `json:"program,omitempty"`
 	// UsesRequestIDBase requests reply.RequestIDBase.
 	UsesRequestIDBase bool `json:"uses_request_id_base,omitempty"`
-	// ReplyTimeout, if not 0, lets a node send replies on a peer's data connection, and is its user timeout for them.
-	ReplyTimeout time.Duration `json:"reply_timeout_ns,omitempty"`
 
 	// FormatVersion is the highest of the dialer's build. Builds before version 4 omit it.
 	FormatVersion uint32 `json:"format_version,omitempty"`

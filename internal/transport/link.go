@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -56,7 +57,7 @@ type link struct {
 	needsPadding bool
 	// isRunning is set while a goroutine executes run.
 	isRunning bool
-	// isUsed is set by useConnection, and cleared by each idle check.
+	// isUsed is set by Send, and cleared by each idle check.
 	isUsed bool
 	// isSilent is set from a timeout until the address changes or answers.
 	isSilent bool
@@ -67,17 +68,7 @@ func (l *link) Send(message proto.Message) {
 	if reply := message.(*peerpb.PeerMessage).GetOwnRecoveryReply(); reply != nil {
 		l.network.options.Epochs.ExportProcesses(reply)
 	}
-	if err := l.useConnection().Enqueue(message); err != nil {
-		if _, isTooLarge := errors.AsType[*FrameSizeError](err); isTooLarge {
-			l.network.options.Logger.Error("dropped peer message", "peer", l.nodeID, "error", err)
-		}
-	}
-}
-
-// useConnection returns the connection for the next message, which Flush dials if it is new.
-func (l *link) useConnection() *Conn {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if l.conn == nil {
 		l.conn = &Conn{maxSendBytes: api.MaxPeerMessageBytes}
 		l.needsPadding = l.class == env.ClassControl && l.isSilent
@@ -86,8 +77,14 @@ func (l *link) useConnection() *Conn {
 		l.needsPadding = false
 		_ = l.conn.Enqueue(paddingMessage) // It fails only if the connection has ended.
 	}
+	conn := l.conn
 	l.isUsed = true
-	return l.conn
+	l.mutex.Unlock()
+	if err := conn.Enqueue(message); err != nil {
+		if _, isTooLarge := errors.AsType[*FrameSizeError](err); isTooLarge {
+			l.network.options.Logger.Error("dropped peer message", "peer", l.nodeID, "error", err)
+		}
+	}
 }
 
 // Flush implements env.Sender.
@@ -219,7 +216,7 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	if l.network.isSuperseded(session.remote) {
 		conn.abort(newRefusedError("the process at %s has been superseded", address))
 	}
-	if err := conn.attach(session, api.MaxPeerMessageBytes); err != nil {
+	if err := conn.attach(session, 0); err != nil {
 		return err
 	}
 	defer context.AfterFunc(l.network.ctx, func() { conn.abort(net.ErrClosed) })()
@@ -228,17 +225,16 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	return l.waitForEnd(conn)
 }
 
-// waitForEnd blocks until conn fails or is idle.
+// waitForEnd blocks until conn fails or is idle. The peer sends nothing on it.
 func (l *link) waitForEnd(conn *Conn) error {
-	var idleChecks <-chan time.Time
-	if l.class != env.ClassControl {
-		idleChecks = time.Tick(l.network.options.IdleTimeout)
-	}
-	for ended := l.startReplyReader(conn); ; {
-		select {
-		case err := <-ended:
+	for {
+		if l.class != env.ClassControl {
+			if err := conn.socket.SetReadDeadline(time.Now().Add(l.network.options.IdleTimeout)); err != nil {
+				return conn.socket.explainError(err)
+			}
+		}
+		if err := conn.Receive(&peerpb.PeerMessage{}); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
-		case <-idleChecks:
 		}
 		l.mutex.Lock()
 		if !l.isUsed && l.conn == conn {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -42,10 +41,6 @@ type NetworkOptions struct {
 	GetTLS func() *tls.Config
 	// WatchConnection, if set, may refuse a dialed connection, or call end until ctx ends. It requires GetTLS.
 	WatchConnection func(ctx context.Context, state *tls.ConnectionState, end func(cause error)) error
-	// Authorize is Acceptor.Authorize, for a dialed node that sends replies.
-	Authorize func(state *tls.ConnectionState, isPeer bool) error
-	// StartReader, if set, runs read in place of a new goroutine, after it has given conn a ReadScheduler for socket.
-	StartReader func(conn *Conn, socket syscall.RawConn, read func())
 	// AddressOverrides take precedence over SetAddress, by node ID.
 	AddressOverrides map[uint64]string
 	// IdleTimeout defaults to one minute.
@@ -53,8 +48,8 @@ type NetworkOptions struct {
 	Logger      *slog.Logger
 }
 
-// Network implements env.Network. Every connection carries messages from its dialer,
-// and only those of GetReplySender in the other direction.
+// Network implements env.Network. Every connection carries messages in one
+// direction, from its dialer.
 type Network struct {
 	options NetworkOptions
 	ctx     context.Context
@@ -79,8 +74,6 @@ type peer struct {
 	// process follows a change of incarnation.
 	mutex   sync.RWMutex
 	inbound [env.ClassCount]*Conn
-	// replyConn is the inbound data connection if that takes replies, and otherwise nil.
-	replyConn atomic.Pointer[Conn]
 	// newest is the admitted connection with the highest handshakeIndex. It
 	// belongs to the current process.
 	newest *Conn
@@ -220,11 +213,5 @@ func (p *peer) replaceInbound(class env.Class, conn *Conn) {
 	if previous := p.inbound[class]; previous != nil {
 		previous.abort(errSuperseded)
 	}
-	if p.inbound[class] = conn; class != env.ClassData {
-		return
-	}
-	if conn != nil && conn.hello.ReplyTimeout <= 0 {
-		conn = nil
-	}
-	p.replyConn.Store(conn)
+	p.inbound[class] = conn
 }

@@ -33,8 +33,6 @@ func (d peerDialer) adaptTimeout(duration time.Duration, err error) peerDialer {
 	return peerDialer{min(d.extraTimeout, maxPeerConnectTimeout-peerConnectTimeout)}
 }
 
-func getPeerUserTimeout(roundTrip time.Duration) time.Duration { return peerUserTimeout + 2*roundTrip }
-
 // dialTCP sets the connection's user timeout from the round trip of its dial.
 func dialTCP(ctx context.Context, timeout time.Duration, network, address string) (net.Conn, error) {
 	startTime := time.Now()
@@ -44,7 +42,7 @@ func dialTCP(ctx context.Context, timeout time.Duration, network, address string
 	}
 	socket, err := conn.(*net.TCPConn).SyscallConn()
 	if err == nil {
-		err = SetUserTimeout(socket, getPeerUserTimeout(time.Since(startTime)))
+		err = SetUserTimeout(socket, peerUserTimeout+2*time.Since(startTime))
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/cluster/processepoch"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
@@ -100,16 +99,12 @@ func dialSession(ctx context.Context, connect connectFunction, address string, c
 		// The handshake that loses would replace the winner's connection on the peer.
 		race.maxHandshakeCount = 1
 	}
-	startTime := time.Now()
 	race.startSession = func(ctx context.Context, tcp *net.TCPConn) (*session, error) {
 		s, err := runHandshake(ctx, tcp, func(s *session) error {
 			if config != nil {
 				s.stream = tls.Client(s.socket, addServerName(config, address))
 			}
-			if s.hello = greeting; greeting.Kind == kindPeer && greeting.Class == env.ClassData {
-				s.hello.ReplyTimeout = getPeerUserTimeout(time.Since(startTime))
-			}
-			s.socket.awaitsAnswers = greeting.Kind == kindClient || s.hello.ReplyTimeout > 0
+			s.hello, s.socket.awaitsAnswers = greeting, greeting.Kind == kindClient
 			return classifyTLSError(s.sendHello())
 		})
 		if err != nil {
@@ -243,11 +238,6 @@ func (a *Acceptor) Accept(ctx context.Context, tcp *net.TCPConn) (*Conn, error) 
 	if s.hello.Kind == kindClient {
 		conn.clientName = s.describeClient(tcp.RemoteAddr().String())
 		return conn, conn.attach(s, api.MaxRequestBytes)
-	}
-	if timeout := s.hello.ReplyTimeout; timeout > 0 {
-		if err := SetUserTimeout(s.socket.raw, timeout); err != nil {
-			return nil, errors.Join(err, s.socket.Close())
-		}
 	}
 	s.remote = s.hello.Source
 	return conn, conn.attach(s, api.MaxPeerMessageBytes)

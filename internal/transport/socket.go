@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -16,7 +15,6 @@ import (
 // beneath tls.Conn, which cannot resume a partial write.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
 	systemCalls
 
 	// backlogBytes is read without the mutex, which is held during writes. It is
@@ -47,8 +45,8 @@ func newSocket(conn *net.TCPConn) (*socket, error) {
 		conn.Close()
 		return nil, err
 	}
-	s := &socket{Conn: conn, raw: raw}
-	s.bindSocket()
+	s := &socket{Conn: conn}
+	s.bindSocket(raw)
 	return s, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 // systemCalls is reused, so that a read or write allocates nothing.
 type systemCalls struct {
+	raw              syscall.RawConn
 	reading, writing systemCall
 }
 
@@ -22,7 +23,8 @@ type systemCall struct {
 	callback  func(descriptor uintptr) (isDone bool)
 }
 
-func (s *socket) bindSocket() {
+func (s *socket) bindSocket(raw syscall.RawConn) {
+	s.raw = raw
 	s.reading.callback = func(descriptor uintptr) bool {
 		s.reading.byteCount, s.reading.err = readNonblocking(descriptor, s.reading.data)
 		return s.polling != nil || !errors.Is(s.reading.err, syscall.EAGAIN)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"math"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/windows"
@@ -17,7 +18,7 @@ func (s *socket) writeDirectly([]byte) (int, error) { return 0, nil }
 
 type systemCalls struct{}
 
-func (*systemCalls) bindSocket() {}
+func (*systemCalls) bindSocket(syscall.RawConn) {}
 
 func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return windows.SetsockoptInt(windows.Handle(descriptor), windows.IPPROTO_TCP, windows.TCP_MAXRT, int(math.Ceil(timeout.Seconds())))

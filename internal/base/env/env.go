@@ -59,9 +59,6 @@ type Network interface {
 	// GetSender returns the sender of *peerpb.PeerMessage to another node. It
 	// returns the same comparable value for the same arguments.
 	GetSender(nodeID uint64, class Class) Sender
-	// GetReplySender is GetSender of ClassData, for Raft frames that only answer that node's messages. They
-	// take fewer packets, but keep no order with the messages of the other sender.
-	GetReplySender(nodeID uint64) Sender
 }
 
 // Handler receives a node's input. Its methods do not block.

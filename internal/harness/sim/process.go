@@ -128,9 +128,6 @@ func (p *Process) GetSender(nodeID uint64, class env.Class) env.Sender {
 	return p.peerSenders[route]
 }
 
-// GetReplySender shares the data link, whose NetworkFaults.Reordering covers the order between the two senders.
-func (p *Process) GetReplySender(nodeID uint64) env.Sender { return p.GetSender(nodeID, env.ClassData) }
-
 func (p *Process) getClientSender(client *ClientNetwork) *sender {
 	if p.clientSenders[client] == nil {
 		route := Link{From: p.machine.ID, To: client.Host.ID}
