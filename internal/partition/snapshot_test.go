@@ -45,7 +45,6 @@ func (n *testNode) GetCPUUsage() env.CPUUsage              { return env.CPUUsage
 func (n *testNode) GetDiskState() api.DiskState            { return api.DiskState_DISK_STATE_NORMAL }
 func (n *testNode) SetAddress(uint64, string)              {}
 func (n *testNode) GetSender(uint64, env.Class) env.Sender { return n }
-func (n *testNode) GetReplySender(uint64) env.Sender       { return n }
 func (n *testNode) Send(proto.Message)                     {}
 func (n *testNode) Flush()                                 {}
 func (n *testNode) GetPosition() uint64                    { return uint64(len(n.records)) }
