@@ -50,3 +50,15 @@ In the simulator, a link at three times its capacity keeps 97% of that as goodpu
 A model tester found that a path of 100 to 300 ms, without any queue, held a client at 16 exchanges and 40 payments/s, and failed payments. Each change of over 10% passed for a queue.
 A delay that remains at the lowest limit, or with half the exchanges, is now the path's variation, and is tolerated while it recurs. `TestRoundTripThatVariesWithoutQueueDoesNotKeepLimitLow` covers that; one of its 50 seeds has a second, brief dip.
 The simulator cannot show it, since its small permit window allows such a client only 190 payments/s. A wrong judgement tolerates a queue of up to 400 ms.
+
+## Another sender's queue
+
+A model tester found that another process's upload behind a 600 ms buffer, or a delay of 0 to 700 ms, cut a client of 400 payments/s to 16 exchanges, and refused 500 to 2,700 payments.
+Only a delay of up to 300 ms could prove unrelated to the count, and only against the last slow probe. Now one of up to 1 s can, also against the probe with the highest count, and may then grow by up to 300 ms
+without a new reduction. `TestLongDelayWithoutOwnQueueDoesNotAccumulateWaitingCalls` covers that.
+
+- Restoring the limit whenever a delay remains at 16 exchanges failed `TestSaturatedClientLinkLeavesNoOutcomeUnknown`: a slow link has such a delay of its own.
+- Requiring half the count and an undiminished round trip left refusals in 3 of 13 runs. The delay passed for a longer path, whose base round trip was withdrawn when it grew.
+- A wrong judgement now tolerates a queue of up to 1.4 s. The starved processor, whose probes are noisy, was not measured again.
+- The upload's refusals are fewer, but remain: the window refused 159 payments in one of three runs, and none in the others, of which one had 4 refusals for another reason. The varying delay had none in one run.
+  In earlier traces, a single probe of twice the usual round trip, probably retransmitted, cut the limit, and several probes passed before it was restored.

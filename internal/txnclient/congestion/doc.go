@@ -13,6 +13,7 @@
 // nodes share. If a delay of over 100 ms changes with the number of exchanges, it is a queue, and they are limited
 // to the number that would have one of 50 ms. Otherwise the path has become longer, and the base round trip with
 // it. A delay that remains at the lowest limit is the path's own variation, and is tolerated while it recurs.
+// A delay of up to 1 s that does not fall with the number also restores the limit, and may then grow by up to 300 ms.
 // Shorter delays raise the limit, and remove it once no call waits.
 //
 // # The queue

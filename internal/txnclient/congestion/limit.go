@@ -11,6 +11,8 @@ const (
 	maxDelay    = 2 * targetDelay
 	// maxPathDelay is the longest delay that is not taken for a queue at once.
 	maxPathDelay = 3 * maxDelay
+	// maxUnrelatedDelay is the longest delay that restores a reduced limit. Beyond it, exchanges that time out lower the count but not the queue.
+	maxUnrelatedDelay = time.Second
 	// minLimit keeps a link busy, and is also the number of exchanges below which nothing is probed.
 	minLimit = 16
 	// maxUnchangedCount probes with the same delay raise the base round trip, even if minLimit or
@@ -33,6 +35,12 @@ func (p probeResult) scaleCount(expected time.Duration) int64 {
 	return max(int64(float64(p.exchangeCount)*float64(expected)/float64(p.roundTrip)), minLimit)
 }
 
+// refutesQueue reports whether the round trip is too long for a queue of the client, which would have shrunk with the count since earlier.
+func (p probeResult) refutesQueue(earlier probeResult) bool {
+	return 3*p.exchangeCount <= 2*earlier.exchangeCount && 10*p.roundTrip >= 9*earlier.roundTrip ||
+		6*p.exchangeCount <= earlier.exchangeCount && 2*p.roundTrip >= earlier.roundTrip
+}
+
 // limitController derives the limit from the consecutive probes of one period of congestion.
 type limitController struct {
 	limit int64
@@ -43,6 +51,8 @@ type limitController struct {
 	minLimitCount int
 	// maxCount is the highest probeResult.exchangeCount.
 	maxCount int64
+	// peak is the latest probe with at least 3/4 of maxCount.
+	peak probeResult
 	// previousBase, unless it is 0, has been replaced by the round trip of a longer path.
 	previousBase time.Duration
 }
@@ -56,15 +66,16 @@ func (c *limitController) recordProbe(result probeResult, base time.Duration, ha
 	if c.minLimitCount++; c.limit > minLimit {
 		c.minLimitCount = 0
 	}
-	c.maxCount = max(c.maxCount, result.exchangeCount)
-	isUnqueued := c.minLimitCount > 0 && result.exchangeCount <= 2*minLimit || c.minLimitCount >= maxUnchangedCount
-	// A queue would have become shorter with fewer exchanges.
-	isUnrelated := 2*result.exchangeCount <= c.reference.exchangeCount && result.roundTrip >= c.reference.roundTrip && delay <= maxPathDelay
-	if isUnrelated || isUnqueued && delay > targetDelay {
-		*variation = pathVariation{max(variation.getRoundTrip(now), result.roundTrip), now + variationLifetime}
+	if c.maxCount = max(c.maxCount, result.exchangeCount); 4*result.exchangeCount >= 3*c.maxCount {
+		c.peak = result
 	}
-	if isUnrelated {
+	isUnqueued := c.minLimitCount > 0 && result.exchangeCount <= 2*minLimit || c.minLimitCount >= maxUnchangedCount
+	if delay > maxDelay && delay <= maxUnrelatedDelay && (result.refutesQueue(c.reference) || result.refutesQueue(c.peak)) {
+		// The queue of another sender can keep growing, and each new reduction of limit delays calls for several probes.
+		variation.extendRoundTrip(result.roundTrip+min(delay, maxPathDelay), now)
 		c.limit = max(c.limit, c.maxCount)
+	} else if isUnqueued && delay > targetDelay {
+		variation.extendRoundTrip(result.roundTrip, now)
 	}
 	switch usual := variation.getRoundTrip(now); {
 	case usual > 0 && result.roundTrip <= usual+maxDelay:
@@ -93,6 +104,10 @@ func (c *limitController) recordProbe(result probeResult, base time.Duration, ha
 	}
 	c.limit, c.reference, c.unchangedCount, c.previousBase = max(c.limit, maxCount), probeResult{}, 0, base
 	return result.roundTrip
+}
+
+func (v *pathVariation) extendRoundTrip(roundTrip, now time.Duration) {
+	*v = pathVariation{max(v.getRoundTrip(now), roundTrip), now + variationLifetime}
 }
 
 func (v *pathVariation) getRoundTrip(now time.Duration) time.Duration {
