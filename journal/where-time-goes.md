@@ -172,3 +172,19 @@ Two drivers with 40% of steal time saturated their own tunnels. Their medians ro
 ## The earlier faults
 
 None of those of [full-scale.md](full-scale.md) came back at 150,000 payments/s: no handoff was lost, all three drains of a zone were accepted, and the lost zone's partitions served throughout, also beside machines with 70% of steal time. That is one run, on machines that were less starved on average.
+
+## The targets after the work on saturation
+
+The job has not run on 600 nodes since. [speed-against-format-4.md](speed-against-format-4.md) has the alternating runs on one machine.
+
+| Target | State | What stands in the way | Measurement |
+|---|---|---|---|
+| Full size: no failure, twice the bare latency, 3 s in faults | Met in one run | | Above |
+| Full size: at most 1 s outside the faults | Missed once, with 1.47 s | A starved machine keeps its leaders until its verdict | Above |
+| 1.5 s after a pause with 3,000 clients | Met at 9,900 to 11,400 payments/s on an idle machine, and missed with 2.3 to 3.5 s at 13,000 | A backlog of over a second waits behind fresh calls | [many-clients.md](many-clients.md) |
+| A crash during a catch-up | Missed: 8 to 10 s, and its reproduction passed one late run and failed 29,805 payments in another | The same | [second-crash.md](second-crash.md) |
+| A client that is short of CPU keeps its transactions | Missed: it passed three runs, and then failed two on a shared machine. Those had 5 and 1 timeouts, where the bug began with 7,763 | Not traced | [client-congestion.md](client-congestion.md) |
+| A linear storm | Met, in single runs | | [drain-preemption.md](drain-preemption.md) |
+| 1 s on a quarter of a core | Missed: 1.8 to 2.4 s, from 18 | Moving 90 MB takes about 500 ms of CPU time, and the quota gives 250 a second | The same |
+| 50 µs per payment | Missed: 136, from 146, over 45 s. Ten minutes were not run | A flat profile, and most of a Raft round per payment | [payment-cpu.md](payment-cpu.md), [storage-share.md](storage-share.md) |
+| Data of eight times the memory | Run at a sixteenth of the size, and its stall fixed | | [data-beyond-memory.md](data-beyond-memory.md) |
