@@ -182,7 +182,7 @@ The job has not run on 600 nodes since. [speed-against-format-4.md](speed-agains
 | Full size: no failure, twice the bare latency, 3 s in faults | Met in one run | | Above |
 | Full size: at most 1 s outside the faults | Missed once, with 1.47 s | A starved machine keeps its leaders until its verdict | Above |
 | 1.5 s after a pause with 3,000 clients | Met at 9,900 to 11,400 payments/s on an idle machine, and missed with 2.3 to 3.5 s at 13,000 | A backlog of over a second waits behind fresh calls | [many-clients.md](many-clients.md) |
-| A crash during a catch-up | Missed: 8 to 10 s, and its reproduction passed one late run and failed 29,805 payments in another | The same | [second-crash.md](second-crash.md) |
+| A crash during a catch-up | Missed: 8 to 10 s, and its reproduction passed one late run and failed 29,805 payments in another, whose verification was then interrupted | The same | [second-crash.md](second-crash.md) |
 | A client that is short of CPU keeps its transactions | Missed: it passed three runs, and then failed two on a shared machine. Those had 5 and 1 timeouts, where the bug began with 7,763 | Not traced | [client-congestion.md](client-congestion.md) |
 | A linear storm | Met, in single runs | | [drain-preemption.md](drain-preemption.md) |
 | 1 s on a quarter of a core | Missed: 1.8 to 2.4 s, from 18 | Moving 90 MB takes about 500 ms of CPU time, and the quota gives 250 a second | The same |
