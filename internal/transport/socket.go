@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -15,6 +16,7 @@ import (
 // beneath tls.Conn, which cannot resume a partial write.
 type socket struct {
 	net.Conn
+	raw syscall.RawConn
 	systemCalls
 
 	// backlogBytes is read without the mutex, which is held during writes. It is
@@ -45,8 +47,8 @@ func newSocket(conn *net.TCPConn) (*socket, error) {
 		conn.Close()
 		return nil, err
 	}
-	s := &socket{Conn: conn}
-	s.bindSocket(raw)
+	s := &socket{Conn: conn, raw: raw}
+	s.bindSocket()
 	return s, nil
 }
 

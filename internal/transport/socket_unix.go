@@ -11,7 +11,6 @@ import (
 
 // systemCalls is reused, so that a read or write allocates nothing.
 type systemCalls struct {
-	raw              syscall.RawConn
 	reading, writing systemCall
 }
 
@@ -23,8 +22,7 @@ type systemCall struct {
 	callback  func(descriptor uintptr) (isDone bool)
 }
 
-func (s *socket) bindSocket(raw syscall.RawConn) {
-	s.raw = raw
+func (s *socket) bindSocket() {
 	s.reading.callback = func(descriptor uintptr) bool {
 		s.reading.byteCount, s.reading.err = readNonblocking(descriptor, s.reading.data)
 		return s.polling != nil || !errors.Is(s.reading.err, syscall.EAGAIN)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"math"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/windows"
@@ -18,7 +17,7 @@ func (s *socket) writeDirectly([]byte) (int, error) { return 0, nil }
 
 type systemCalls struct{}
 
-func (*systemCalls) bindSocket(syscall.RawConn) {}
+func (*systemCalls) bindSocket() {}
 
 func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return windows.SetsockoptInt(windows.Handle(descriptor), windows.IPPROTO_TCP, windows.TCP_MAXRT, int(math.Ceil(timeout.Seconds())))
