@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 
 # Tests kill their nodes, so a report must reach a file and not only an exit status.
 report_directory=$(mktemp -d)
-export GOFLAGS=-race GORACE=log_path=$report_directory/race
+export GOFLAGS="${GOFLAGS:-} -race" GORACE=log_path=$report_directory/race
 print_reports() {
 	local exit_status=$? report
 	for report in "$report_directory"/race.*; do
