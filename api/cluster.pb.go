@@ -1884,8 +1884,10 @@ type Takeover struct {
 	Kind       TakeoverKind `protobuf:"varint,3,opt,name=kind,proto3,enum=handoffdb.TakeoverKind" json:"kind,omitempty"`
 	// Time since the last failover of the partition, even if planned switches have followed. 0 if unknown.
 	FailoverAgeUs int64 `protobuf:"varint,4,opt,name=failover_age_us,json=failoverAgeUs,proto3" json:"failover_age_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Time since this replica learned of the previous leader. 0 if it knew none.
+	PreviousLeaderAgeUs int64 `protobuf:"varint,5,opt,name=previous_leader_age_us,json=previousLeaderAgeUs,proto3" json:"previous_leader_age_us,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
@@ -1942,6 +1944,13 @@ func (x *Takeover) GetKind() TakeoverKind {
 func (x *Takeover) GetFailoverAgeUs() int64 {
 	if x != nil {
 		return x.FailoverAgeUs
+	}
+	return 0
+}
+
+func (x *Takeover) GetPreviousLeaderAgeUs() int64 {
+	if x != nil {
+		return x.PreviousLeaderAgeUs
 	}
 	return 0
 }
@@ -3124,13 +3133,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12 \n" +
-	"\vunreachable\x18\x03 \x01(\bR\vunreachable\"\x97\x01\n" +
+	"\vunreachable\x18\x03 \x01(\bR\vunreachable\"\xcc\x01\n" +
 	"\bTakeover\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x12\x1f\n" +
 	"\vis_failover\x18\x02 \x01(\bR\n" +
 	"isFailover\x12+\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x17.handoffdb.TakeoverKindR\x04kind\x12&\n" +
-	"\x0ffailover_age_us\x18\x04 \x01(\x03R\rfailoverAgeUs\"\xae\x02\n" +
+	"\x0ffailover_age_us\x18\x04 \x01(\x03R\rfailoverAgeUs\x123\n" +
+	"\x16previous_leader_age_us\x18\x05 \x01(\x03R\x13previousLeaderAgeUs\"\xae\x02\n" +
 	"\x0eActivitySample\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12#\n" +

@@ -1596,6 +1596,11 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousLeaderAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousLeaderAgeUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FailoverAgeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAgeUs))
 		i--
@@ -3260,6 +3265,9 @@ func (m *Takeover) SizeVT() (n int) {
 	}
 	if m.FailoverAgeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAgeUs))
+	}
+	if m.PreviousLeaderAgeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousLeaderAgeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7733,6 +7741,25 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailoverAgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLeaderAgeUs", wireType)
+			}
+			m.PreviousLeaderAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousLeaderAgeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14623,6 +14650,25 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailoverAgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLeaderAgeUs", wireType)
+			}
+			m.PreviousLeaderAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousLeaderAgeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -110,5 +110,6 @@ func (l *leader) describeTakeover() *api.Takeover {
 	failoverAge := l.replica.election.GetFailoverAge() + time.Microsecond - 1
 	return &api.Takeover{
 		AgeUs: (l.worker.loop.Now() - l.takeoverTime).Microseconds(), IsFailover: l.isFailover, Kind: l.takeoverKind, FailoverAgeUs: failoverAge.Microseconds(),
+		PreviousLeaderAgeUs: l.replica.election.GetPreviousLeaderAge().Microseconds(),
 	}
 }

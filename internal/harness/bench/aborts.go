@@ -174,16 +174,17 @@ func classifyTakeover(takeover *api.Takeover, query, attempt period) string {
 	}
 	age := time.Duration(takeover.AgeUs) * time.Microsecond
 	earliestTime, latestTime := query.startTime.Add(-age), query.endTime.Add(-age)
+	isLater := earliestTime.After(attempt.endTime)
 	switch {
 	case latestTime.Before(attempt.startTime):
 		return takeoverEarlier
-	case earliestTime.After(attempt.endTime):
-		// The term in which the attempt ended is over.
-		return takeoverUnknown
-	case !takeover.IsFailover:
+	case !isLater && !takeover.IsFailover:
 		return takeoverPlanned
-	case earliestTime.After(attempt.startTime):
+	case !isLater && earliestTime.After(attempt.startTime):
 		return takeoverFailover
+	case query.endTime.Add(-time.Duration(takeover.PreviousLeaderAgeUs) * time.Microsecond).Before(attempt.startTime):
+		// No switch lies between the previous leader and this one, so none fell into the attempt.
+		return takeoverEarlier
 	}
 	return takeoverUnknown
 }

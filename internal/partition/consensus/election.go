@@ -75,7 +75,9 @@ type Election struct {
 	hasFailover  bool
 	// leaderID is the last known leader, and previousLeaderID the one before it.
 	leaderID, previousLeaderID uint64
-	planned                    plannedElection
+	// leaderTime and previousLeaderTime are when the replica learned of them.
+	leaderTime, previousLeaderTime time.Duration
+	planned                        plannedElection
 	// deferredPreVote is the last one that came while the leader seemed healthy, or zero.
 	deferredPreVote Message
 	// takeOver is a request to campaign that awaits its entries, or nil.
@@ -111,6 +113,14 @@ func (e *Election) GetFailoverAge() time.Duration {
 // GetPreviousLeaderID returns the leader that the replica knew before the current one, or 0.
 func (e *Election) GetPreviousLeaderID() uint64 { return e.previousLeaderID }
 
+// GetPreviousLeaderAge returns the time since the replica learned of the previous leader, or 0 if it knew none.
+func (e *Election) GetPreviousLeaderAge() time.Duration {
+	if e.previousLeaderID == 0 {
+		return 0
+	}
+	return e.scheduler.Loop.Now() - e.previousLeaderTime
+}
+
 // HandleLeadershipChange follows an Output with IsLeadershipChanged. The caller must then call
 // ScheduleCampaign or CancelCampaign.
 func (e *Election) HandleLeadershipChange(isNewTerm bool) {
@@ -119,6 +129,7 @@ func (e *Election) HandleLeadershipChange(isNewTerm bool) {
 	}
 	if e.group.leaderID != 0 {
 		e.planned, e.leaderID, e.previousLeaderID = plannedElection{}, e.group.leaderID, e.leaderID
+		e.leaderTime, e.previousLeaderTime = e.scheduler.Loop.Now(), e.leaderTime
 	}
 }
 
