@@ -139,25 +139,17 @@ func (m *Manager) sweepTransactions() {
 	m.runWoken()
 }
 
-// mayLogExpiry keeps the rest of the disk's reserve for the deletes that end a shortage.
-func (m *Manager) mayLogExpiry() bool {
-	return m.disk.getDiskShortage().State != api.DiskState_DISK_STATE_EXHAUSTED
-}
-
 // needsExpiryRecord reports whether the client of c could rebuild it after a failover, since its timeout has not passed.
 //
 // Invariant: such a transaction expires only by its record, which precedes all entries that use its locks.
 func (m *Manager) needsExpiryRecord(c *transaction) bool {
-	return c.leaseKey.HasSession() && m.Loop.Now() < c.deadline && m.mayLogExpiry()
+	return c.leaseKey.HasSession() && m.Loop.Now() < c.deadline
 }
 
 // logExpiries logs up to maxCount aborts of those candidates whose clients would rebuild them, and so
 // commit them, once a failover has lost the aborted context.
 func (m *Manager) logExpiries(candidates []*transaction, maxCount int) {
 	candidates = slices.DeleteFunc(candidates, func(c *transaction) bool { return c.state != stateAborted || !c.leaseKey.HasSession() })
-	if len(candidates) == 0 || !m.mayLogExpiry() {
-		return
-	}
 	for _, c := range candidates[:min(len(candidates), maxCount)] {
 		m.logOutcome(c, c.newAbortedOutcome(c.abortCause))
 	}

@@ -15,5 +15,11 @@
 - **Fix:** the record is the abort. It is proposed before the locks are released, so it precedes the waiter's entries, and `txn list` shows the transaction until it is applied. A failover before that loses an expiry that nobody has seen, as it loses any uncommitted entry. The bound of 128 per sweep now delays the expiry instead of its record, and such a sweep is repeated after 100 ms.
 - **Rejected:** one record per session would refuse the rebuild of its live transactions too, and needs a bounded list and a format version.
 - **Cost:** a mass expiry takes one or two seconds per 1,000 transactions of a partition, which keep their memory meanwhile. A waiter still gets its lock at once, with one entry per holder. Payments are unchanged.
-- **Remainder:** on an exhausted disk, an expiry is not logged (`TestKnownIssueExpiryOnExhaustedDiskIsLostInFailover`). The records would use the reserve, and without the expiry, a crashed client's locks would block the deletes that end the shortage.
 - **Tests:** `TestExpiryPrecedesCommitOfItsWaiter` and `TestMassExpirySurvivesFailover` fail without the fix.
+
+## On an exhausted disk
+
+- **Found by:** reading. An exhausted disk logged no expiry, to spare its reserve, so the transaction could commit after a failover.
+- **Fix:** the exception is gone. The record is an abort like that of a status query, which an exhausted disk has always logged.
+- **Cost:** about 20 bytes of the reserve per expired transaction and partition, under [the bound for all aborts](refused-gateway-payments-exhaust-disk.md).
+- **Test:** `TestExpiryOnExhaustedDiskSurvivesFailover` fails without the fix.
