@@ -62,9 +62,9 @@ func TestAbortedTransactionsOfCrashedClientsAreBounded(t *testing.T) {
 	f.requireAbort(latest.commit(), api.AbortCause_ABORT_CAUSE_TIMEOUT)
 }
 
-func TestExpiriesAreLoggedInStepsUnlessDiskIsExhausted(t *testing.T) {
+func TestExpiriesAreLoggedInSteps(t *testing.T) {
 	const transactionCount = 3 * maxLoggedExpiryCount
-	for isExhausted, expectedCount := range map[bool]uint64{false: transactionCount, true: 0} {
+	for _, isExhausted := range []bool{false, true} {
 		f := newFixture(t)
 		if f.resources.Settings.Retention = time.Hour; isExhausted {
 			f.replica.Replica = exhaustedReplica{f}
@@ -79,8 +79,8 @@ func TestExpiriesAreLoggedInStepsUnlessDiskIsExhausted(t *testing.T) {
 				t.Fatalf("a sweep logged %d entries, expected at most %d", f.Partition.State.AppliedIndex-previousIndex, maxLoggedExpiryCount)
 			}
 		}
-		if entryCount := f.Partition.State.AppliedIndex - firstIndex; entryCount != expectedCount {
-			t.Errorf("isExhausted = %t: logged %d entries, expected %d", isExhausted, entryCount, expectedCount)
+		if entryCount := f.Partition.State.AppliedIndex - firstIndex; entryCount != transactionCount {
+			t.Errorf("isExhausted = %t: logged %d entries, expected %d", isExhausted, entryCount, transactionCount)
 		}
 	}
 }
@@ -116,14 +116,13 @@ func TestKnownIssueStatementAfterUnfencedReleaseLocksUntilExpiry(t *testing.T) {
 	f.requireError(write, api.ErrorCode_ERROR_CODE_UNSPECIFIED)
 }
 
-// Expected to fail: the expiry is logged, so that the next leader refuses the rebuild.
-func TestKnownIssueExpiryOnExhaustedDiskIsLostInFailover(t *testing.T) {
+func TestExpiryOnExhaustedDiskSurvivesFailover(t *testing.T) {
 	f := newFixture(t)
 	f.resources.Settings.Retention, f.replica.Replica = time.Hour, exhaustedReplica{f}
 	idle := f.beginInSession(1)
 	idle.readKey("a")
 	f.advanceTime(2 * api.IdleTimeout)
-	if outcome := f.Partition.Outcomes.Get(api.TransactionID(idle.header.Id)); f.manager.GetOpenCount() != 0 || outcome != nil {
-		t.Errorf("the known issue is gone: open count is %d and the stored outcome {%v}, expected neither", f.manager.GetOpenCount(), outcome)
-	}
+	f.startTerm()
+	idle.header.Epoch, idle.header.Rebuild = 0, true
+	f.requireAbort(idle.commit(newPut("a", "1")), api.AbortCause_ABORT_CAUSE_TIMEOUT)
 }
