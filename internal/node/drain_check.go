@@ -149,12 +149,14 @@ func (n *Node) findDrainRefusal(countsUnanswered bool) *api.Response {
 			return newRefusal("draining node %d would cost partition %d its majority: of voters %v, only %v would be healthy, connected, caught up and undrained",
 				n.id, partition.Id, partition.Voters, remaining)
 		}
-		staying := slices.DeleteFunc(partition.ListReplicas(), partition.IsLeaving)
+		// A growth adds its learners one after the other, and the first may know only that descriptor.
+		staying := slices.Compact(slices.Sorted(slices.Values(slices.Concat(partition.ListReplicas(), partition.GetResize().GetNodeIds()))))
+		staying = slices.DeleteFunc(staying, partition.IsLeaving)
 		remaining = slices.DeleteFunc(slices.Clone(staying), func(id uint64) bool {
 			// A move does not end while one of these nodes is unhealthy, but it does while one is drained.
 			return id == n.id || n.view[id].IsDraining || n.view[id].AcceptsLeaders() && isUnavailable(id)
 		})
-		isChanging := !slices.Equal(slices.Sorted(slices.Values(staying)), slices.Sorted(slices.Values(slices.Concat(partition.Voters, partition.Demoted))))
+		isChanging := !slices.Equal(staying, slices.Sorted(slices.Values(slices.Concat(partition.Voters, partition.Demoted))))
 		if isChanging && slices.Contains(staying, n.id) && len(remaining) <= len(staying)/2 {
 			return newRefusal("draining node %d would cost partition %d its majority after its change of replicas: of nodes %v, only %v would be undrained",
 				n.id, partition.Id, staying, remaining)
