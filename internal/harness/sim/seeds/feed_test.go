@@ -49,7 +49,12 @@ type feedConsumer struct {
 	feedcheck.Mirror
 	name    string
 	options client.FeedOptions
+	// changeCount counts the changes that the consumer has received.
+	changeCount int
 }
+
+// With minBufferBytes, each range of a split partition needs one round trip for each change of its parent.
+const minBufferBytes, maxChangeDuration = 500, 200 * time.Millisecond
 
 func runFeedSeed(seed uint64, trace io.Writer) sim.Result {
 	return sim.RunScenario(seed, trace, func(c *sim.Cluster) { startFeedRun(c).runFeeds() })
@@ -97,7 +102,7 @@ func (r *feedRun) runFeeds() {
 	r.EndTime = math.MaxInt64
 	var tasks []*sim.Future
 	for _, consumer := range consumers {
-		consumer.options.BufferBytes = sim.DrawElement(r.Scheduler, 500, 2000, 20000, 0)
+		consumer.options.BufferBytes = sim.DrawElement(r.Scheduler, minBufferBytes, 2000, 20000, 0)
 		tasks = append(tasks, h.StartTask(func() error { return r.followFeed(h, store, consumer) }), h.StartTask(func() error { return r.runTransfers(h, store) }))
 	}
 	r.RunWorkloadUnderFaults()
@@ -105,7 +110,7 @@ func (r *feedRun) runFeeds() {
 		r.RequireSuccess("follow a feed", r.WaitForTask("the readers and transfers", task))
 	}
 	for _, consumer := range consumers {
-		r.runTask(h, "read the rest of a feed", func() error { return r.compareWithSnapshot(h, store, consumer) })
+		r.readRemainder(h, store, consumer)
 		r.Counters["feed_transactions"] += uint64(consumer.TransactionCount)
 	}
 	for id, timestamp := range r.commitTimestamps {
@@ -114,6 +119,19 @@ func (r *feedRun) runFeeds() {
 	}
 	r.runTask(h, "delete a feed", func() error { return store.DeleteFeed(h.Ctx, "late") })
 	r.CheckResults()
+}
+
+// readRemainder extends the liveness timeout by the time that the smallest buffer needs for the received changes.
+func (r *feedRun) readRemainder(h *sim.Host, store *client.Client, consumer *feedConsumer) {
+	task := h.StartTask(func() error { return r.compareWithSnapshot(h, store, consumer) })
+	for startTime, initialCount := r.Now, consumer.changeCount; !task.IsDone; r.SleepFor(sim.PollInterval) {
+		timeout, count := sim.LivenessTimeout, consumer.changeCount-initialCount
+		if consumer.options.BufferBytes == minBufferBytes {
+			timeout += time.Duration(count) * maxChangeDuration
+		}
+		r.Require(r.Now-startTime < timeout, "liveness: expected within %v that the rest of a feed is read, but %d changes have not ended it", timeout, count)
+	}
+	r.RequireSuccess("read the rest of a feed", task.Err)
 }
 
 func (r *feedRun) runTransfers(h *sim.Host, store *client.Client) (err error) {
@@ -181,6 +199,7 @@ func (r *feedRun) readFeed(h *sim.Host, store *client.Client, consumer *feedCons
 		if err := consumer.AddEvent(event); err != nil {
 			return err
 		}
+		consumer.changeCount += len(event.Changes)
 		if event.Kind == client.FeedTransaction {
 			r.deliveredTimestamps[event.TransactionID] = event.Timestamp
 			for _, change := range event.Changes {
