@@ -56,13 +56,15 @@ func TestResentCommitsOnExhaustedDisksReturnDiskFull(t *testing.T) {
 	const commitCount = 8
 	// The client resends a lost commit after 1 s.
 	runAfterManyRefusals(t, 2*time.Second, func(s *sim.Script) {
+		// A client resends 8 requests per node at once, and one node may lead both partitions.
+		stores := []*client.Client{s.Store, s.Control.ConnectClient(s.GetClientConfig())}
 		loss := s.Network.AddFilter(false, func(p *sim.Packet) bool {
 			request, _ := p.Message.(*api.Request)
 			return request.GetCommit() != nil
 		})
 		var payments []*sim.Future
 		for index := range commitCount {
-			payments = append(payments, s.StartPayment(s.Store, index, sim.LivenessTimeout))
+			payments = append(payments, s.StartPayment(stores[index%len(stores)], index, sim.LivenessTimeout))
 		}
 		s.SleepFor(100 * time.Millisecond)
 		s.Network.RemoveFilter(loss)
