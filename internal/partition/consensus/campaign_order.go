@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/handoffdb/handoffdb/api"
+import (
+	"math/bits"
+
+	"github.com/handoffdb/handoffdb/api"
+)
 
 // rankCandidate returns how many of candidateIDs campaign before selfID, which is among them. Preferred
 // regions go first. Within one, the order rotates with partitionID, so a failed node's leaders spread out.
@@ -13,8 +17,17 @@ func (e Electorate) rankCandidate(partitionID, selfID uint64, candidateIDs []uin
 			equalIDs = append(equalIDs, id)
 		}
 	}
-	for offset := partitionID; equalIDs[offset%uint64(len(equalIDs))] != selfID; offset++ {
+	for offset := getRotation(partitionID, uint64(len(equalIDs))); equalIDs[offset%uint64(len(equalIDs))] != selfID; offset++ {
 		rank++
 	}
 	return rank
+}
+
+// getRotation returns an offset that differs, modulo count, within each block of count consecutive partition IDs.
+// The ID alone could give all partitions of a loop the same first candidate, since it also selects the loop.
+// Each block is therefore shifted by its Fibonacci hash, which spreads any arithmetic progression.
+func getRotation(partitionID, count uint64) uint64 {
+	const inverseGoldenRatio = 0x9E3779B97F4A7C15
+	shift, _ := bits.Mul64((partitionID-1)/count*inverseGoldenRatio, count)
+	return partitionID%count + shift
 }
