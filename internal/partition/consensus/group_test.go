@@ -31,7 +31,7 @@ func drawHealthyDelay(group *Group, partition *api.Descriptor) time.Duration {
 
 func TestFirstCandidateRotatesWithPartition(t *testing.T) {
 	var delays []time.Duration
-	for _, partitionID := range []uint64{3, 4, 5} {
+	for _, partitionID := range []uint64{3, 1, 2} {
 		partition := &api.Descriptor{Id: partitionID, Voters: []uint64{1, 2, 3}}
 		delays = append(delays, drawHealthyDelay(startGroup(1, partition, 1), partition))
 	}

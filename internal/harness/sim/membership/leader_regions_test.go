@@ -50,8 +50,7 @@ func TestLeadersFollowRegionOrder(t *testing.T) {
 	})
 }
 
-// Expected to fail: each of two preferred nodes must lead partitions on both of its loops.
-func TestKnownIssuePreferredNodesLeadOnOneLoopEach(t *testing.T) {
+func TestPreferredNodesLeadOnBothLoops(t *testing.T) {
 	t.Parallel()
 	const loopCount, partitionCount = 2, 12
 	config := newRegionsConfig("a/1", "a/2", "b/1", "b/2", "c/1")
@@ -71,7 +70,7 @@ func TestKnownIssuePreferredNodesLeadOnOneLoopEach(t *testing.T) {
 			s.Require(leaderID == 1 || leaderID == 2, "node %d leads partition %d, expected node 1 or 2", leaderID, id)
 			leaderCounts[leaderID-1][id%loopCount]++
 		}
-		s.ExpectKnownIssue(slices.Contains(leaderCounts[0][:], 0) && slices.Contains(leaderCounts[1][:], 0), leaderCounts)
+		s.Require(!slices.Contains(leaderCounts[0][:], 0) && !slices.Contains(leaderCounts[1][:], 0), "the leaders by node and loop are %v, expected no 0", leaderCounts)
 	})
 	if result.Failure != nil {
 		t.Fatalf("seed %d failed %v", *sim.FirstSeed, result.Failure)
