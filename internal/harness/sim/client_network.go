@@ -68,7 +68,7 @@ func (n *ClientNetwork) admitRequest(target *Machine, request *api.Request) bool
 		n.replayFilters = map[*Machine]transport.ReplayFilter{}
 	}
 	filter := n.replayFilters[target]
-	isAdmitted := filter.AdmitRequest(request) || !request.HasPermit() && request.GetCommit().GetHeader().GetSequence() > 1
+	isAdmitted := filter.AdmitRequest(request) || !target.DropsReplayedCommits && !request.HasPermit() && request.GetCommit().GetHeader().GetSequence() > 1
 	if n.replayFilters[target] = filter; !isAdmitted && request.GetCommit() != nil {
 		n.Host.Counters["replayed_commits_dropped"]++
 	}

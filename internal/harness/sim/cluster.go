@@ -62,6 +62,9 @@ type ClusterConfig struct {
 // Cluster holds the nodes and clients of one run.
 type Cluster struct {
 	*Scheduler
+	// DropsReplayedCommits admits no duplicate of a commit, as a real connection does. Frequent full disks need
+	// that, since a client takes their refusal as final unless it has resent the commit itself.
+	DropsReplayedCommits bool
 	Network           *Network
 	Machines          []*Machine
 	machinesByAddress map[string]*Machine

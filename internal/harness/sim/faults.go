@@ -233,7 +233,7 @@ func (i *Injector) WipeDisk(target *Machine) { i.damageDisk("wiped_disk", target
 
 func (i *Injector) RollBackDisk(target *Machine) {
 	i.writeTrace("the disk of n%d is copied", target.ID)
-	i.damageDisk("rolled_back_disk", target, target.Image.DrawCrashImage(i.Scheduler))
+	i.damageDisk("rolled_back_disk", target, target.drawSurvivingImage())
 }
 
 // damageDisk later restarts target from image, unless another disk is damaged

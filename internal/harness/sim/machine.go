@@ -111,6 +111,13 @@ func (m *Machine) CrashProcess(kind CrashKind) {
 	}
 }
 
+// drawSurvivingImage returns a crash image of the disk. The unsynced records that it keeps count as synced.
+func (m *Machine) drawSurvivingImage() *DiskImage {
+	image := m.Image.DrawCrashImage(m.Scheduler)
+	m.observeSyncedIndexes(decodeLogRecords(image.records[image.countRecordsBefore(m.Image.syncedPosition):]))
+	return image
+}
+
 func (m *Machine) endProcess(kind CrashKind) {
 	m.collectMetrics()
 	m.Process.HasExited = true
@@ -119,10 +126,9 @@ func (m *Machine) endProcess(kind CrashKind) {
 		h.WakeCancelledTasks()
 	}
 	m.Process, m.lastCrash = nil, kind
-	image := m.Image.DrawCrashImage(m.Scheduler)
+	image := m.drawSurvivingImage()
 	m.Counters["fault_unsynced_record_loss"] += uint64(len(m.Image.records) - len(image.records))
 	m.checkAcknowledgements(image)
-	m.observeSyncedIndexes(decodeLogRecords(image.records[image.countRecordsBefore(m.Image.syncedPosition):]))
 	m.Image = image
 	if kind != CrashKill {
 		return
