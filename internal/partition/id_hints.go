@@ -21,5 +21,7 @@ func (c *call) addIDHints(response *api.Response) {
 	if response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_EXPIRED {
 		watermark := r.state.State.ExpiryTimestamp
 		response.ExpiryBound = &api.ExpiryBound{Watermark: watermark, StartTime: max(watermark, r.state.Outcomes.GetPurgeLimit()+int64(c.worker.resources.Settings.Retention))}
+	} else if response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
+		response.ExpiryBound = r.leader.manager.GetAbortFenceBound(c.request)
 	}
 }

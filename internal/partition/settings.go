@@ -53,6 +53,7 @@ func DefaultSettings() Settings {
 	return Settings{
 		Settings: txn.Settings{
 			SpillBytes: 256 << 10, EscalationBytes: 1 << 20, BulkBytes: 256 << 10, StepBytes: 4 << 20, CleanupCount: 1024,
+			AbortFenceDelay: 10 * time.Second, FencedAbortCount: 256,
 			BufferBytes: 4 << 30, Retention: 24 * time.Hour,
 		},
 		DrainWindow:       time.Millisecond,

@@ -60,7 +60,7 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		effects.Timestamp = p.Clock.assignTimestamp(body.Prepare)
 		p.Prepared.addPrepared(&Prepared{Record: body.Prepare, Time: now})
 	case *logpb.Command_Finish:
-		p.applyFinish(body.Finish)
+		p.applyFinish(body.Finish, entry.Command.TemporaryAbort)
 	case *logpb.Command_Spill:
 		p.Intents.applySpill(body.Spill)
 	case *logpb.Command_RestoreState:
@@ -144,7 +144,7 @@ func (p *Partition) commitWrites(record *logpb.TransactionRecord, timestamp int6
 	}
 }
 
-func (p *Partition) applyFinish(finish *api.Finish) {
+func (p *Partition) applyFinish(finish *api.Finish, temporary *logpb.TemporaryAbort) {
 	id, outcome := api.TransactionID(finish.TransactionId), finish.Outcome
 	prepared := p.Prepared.Get(id)
 	p.endFeedsBeforeDiscard(prepared, outcome)
@@ -156,7 +156,12 @@ func (p *Partition) applyFinish(finish *api.Finish) {
 	if prepared != nil {
 		p.Prepared.removePrepared(prepared)
 	}
-	p.Outcomes.addOutcome(id, outcome)
+	// An unsafe recovery may have turned the abort into a loss, which is stored for the retention.
+	if temporary != nil && outcome.State == api.TransactionState_TRANSACTION_STATE_ABORTED {
+		p.Outcomes.addTemporaryAbort(id, outcome, temporary.AbortFence)
+	} else {
+		p.Outcomes.addOutcome(id, outcome)
+	}
 }
 
 // applySplit creates the child. It inherits the clock, the pins, the restore state, the time of a

@@ -28,12 +28,13 @@ const (
 	kindChangeBlock      = 'c' // see package changelog
 	kindHandoff          = 'h' // chunk index: logpb.TransactionContexts
 	kindInheritedCommits = 'i' // no suffix: see inherited_commits.go
-	// The three kinds of outcome are adjacent.
-	kindKeptOutcome  = 'm' // transaction ID: api.Outcome that outlasts a purge
-	kindOutcomeBlock = 'n' // see outcome_block.go
-	kindOutcome      = 'o' // transaction ID: api.Outcome, written at format version 1
-	kindPrepared     = 'p' // transaction ID: logpb.TransactionRecord
-	kindIntent       = 'w' // transaction ID, key: api.MutationKind, value
+	// The four kinds of outcome are adjacent.
+	kindTemporaryAbort = 'l' // transaction ID: api.Outcome; see temporary_aborts.go
+	kindKeptOutcome    = 'm' // transaction ID: api.Outcome that outlasts a purge
+	kindOutcomeBlock   = 'n' // see outcome_block.go
+	kindOutcome        = 'o' // transaction ID: api.Outcome, written at format version 1
+	kindPrepared       = 'p' // transaction ID: logpb.TransactionRecord
+	kindIntent         = 'w' // transaction ID, key: api.MutationKind, value
 )
 
 const (

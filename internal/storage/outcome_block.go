@@ -106,7 +106,7 @@ func listBlockBodies(key, value []byte) iter.Seq2[api.TransactionID, []byte] {
 
 // IsOutcomeKey reports whether an engine key holds outcomes.
 func IsOutcomeKey(key []byte) bool {
-	return len(key) > partitionKeyPrefixBytes && key[0] == prefixPartition && getKind(key) >= kindKeptOutcome && getKind(key) <= kindOutcome
+	return len(key) > partitionKeyPrefixBytes && key[0] == prefixPartition && getKind(key) >= kindTemporaryAbort && getKind(key) <= kindOutcome
 }
 
 // DecodeOutcomes yields the outcomes under a key that satisfies IsOutcomeKey. Those of a

@@ -25,8 +25,8 @@ type Outcomes struct {
 	RetentionTickTime time.Duration
 
 	keySpace
-	// Outcomes changes ExpiryTimestamp, Marks, PurgedBefore, LatestStartTime and
-	// InheritedStartTime of state.
+	// Outcomes changes ExpiryTimestamp, Marks, PurgedBefore, LatestStartTime, InheritedStartTime,
+	// AbortFence and TemporaryAbortCount of state.
 	state  *logpb.PartitionState
 	buffer outcomeBuffer
 	// maxUnfilteredTime bounds the start times of the outcomes that the store's filter lacks.
@@ -145,7 +145,7 @@ func (o *Outcomes) Get(id api.TransactionID) *api.Outcome {
 			return decodeOutcomeBody(id, o.buffer.getBody(outcome))
 		}
 	}
-	if outcome := o.findInBlocks(id); outcome != nil {
+	if outcome := cmp.Or(o.findInBlocks(id), o.getTemporaryAbort(id)); outcome != nil {
 		return outcome
 	}
 	return o.getSingleOutcome(kindOutcome, id)
@@ -186,7 +186,11 @@ func (o *Outcomes) makeOutcomeSpan(kind byte, minTime, maxTime int64) engine.Spa
 // listOutcomeSpans covers the outcomes with start times in [minTime, maxTime], and some
 // others in blocks. It omits the kept ones.
 func (o *Outcomes) listOutcomeSpans(minTime, maxTime int64) []engine.Span {
-	return []engine.Span{o.makeOutcomeSpan(kindOutcomeBlock, minTime, maxTime|blockWindowMask), o.makeOutcomeSpan(kindOutcome, minTime, maxTime)}
+	spans := []engine.Span{o.makeOutcomeSpan(kindOutcomeBlock, minTime, maxTime|blockWindowMask), o.makeOutcomeSpan(kindOutcome, minTime, maxTime)}
+	if o.mayHaveTemporaryAborts() {
+		spans = append(spans, o.makeOutcomeSpan(kindTemporaryAbort, minTime, maxTime))
+	}
+	return spans
 }
 
 // outcomeScan reads flushed outcomes in pages, on any goroutine.

@@ -12,6 +12,7 @@ func (o *Outcomes) purgeOutcomes(endTime int64) {
 	if endTime > o.state.PurgedBefore {
 		o.store.deleteSpan(o.makeOutcomeSpan(kindOutcomeBlock, o.state.PurgedBefore, endTime-1))
 		o.store.deleteSpan(o.makeOutcomeSpan(kindOutcome, o.state.PurgedBefore, endTime-1))
+		o.deleteTemporaryAborts(endTime)
 		o.state.PurgedBefore = endTime
 		o.purgeInheritedCommits()
 	}

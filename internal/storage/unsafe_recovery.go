@@ -85,7 +85,7 @@ func (p *Partition) endFeedsBeforeDiscard(prepared *Prepared, outcome *api.Outco
 func (p *Partition) discardUnpreparedWrites() {
 	for _, owner := range slices.Clone(p.State.Owners) {
 		if owner.CommitTimestamp == 0 && p.Prepared.Get(api.TransactionID(owner.Id)) == nil {
-			p.applyFinish(&api.Finish{TransactionId: owner.Id, Outcome: api.NewLostOutcome(nil)})
+			p.applyFinish(&api.Finish{TransactionId: owner.Id, Outcome: api.NewLostOutcome(nil)}, nil)
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (p *Partition) endTransactionsOutside(partition *api.Descriptor) {
 		owner := p.Intents.GetOwner(record.Id)
 		isOutside := slices.ContainsFunc(record.Writes, func(write *api.Mutation) bool { return !partition.ContainsKey(write.Key) })
 		if isOutside || owner != nil && !partition.ContainsKey(owner.LastKey) {
-			p.applyFinish(&api.Finish{TransactionId: record.Id, Outcome: api.NewLostOutcome(record.Participants)})
+			p.applyFinish(&api.Finish{TransactionId: record.Id, Outcome: api.NewLostOutcome(record.Participants)}, nil)
 		}
 	}
 	for p.Intents.HasUnresolved() {
@@ -108,7 +108,7 @@ func (p *Partition) endTransactionsOutside(partition *api.Descriptor) {
 	}
 	for _, owner := range slices.Clone(p.State.Owners) {
 		if !partition.ContainsKey(owner.LastKey) {
-			p.applyFinish(&api.Finish{TransactionId: owner.Id, Outcome: api.NewLostOutcome(nil)})
+			p.applyFinish(&api.Finish{TransactionId: owner.Id, Outcome: api.NewLostOutcome(nil)}, nil)
 		}
 	}
 }

@@ -239,8 +239,7 @@ func (m *Manager) logOutcome(c *transaction, outcome *api.Outcome) {
 	if call := m.takeCall(c); call != nil {
 		c.addObserver(call)
 	}
-	command := &logpb.Command{Body: &logpb.Command_Finish{Finish: &api.Finish{TransactionId: c.ID[:], Outcome: outcome}}}
-	m.leader.Propose(command, func(storage.Effects) { m.removeFinishedTransaction(c, outcome) })
+	m.leader.Propose(m.newFinishCommand(c.ID[:], outcome), func(storage.Effects) { m.removeFinishedTransaction(c, outcome) })
 	if isAwaited {
 		m.expediteOutcome(c)
 	}

@@ -69,6 +69,8 @@ type Manager struct {
 	// isMarkerPending holds the transactions whose statement marker is proposed and not yet applied.
 	isMarkerPending map[api.TransactionID]bool
 	ended           endedSet
+	// proposedAbortFence is the latest result of planAbortFence.
+	proposedAbortFence int64
 	// predecessor holds the sealed export of this node's previous term, from NewSuccessor
 	// until the first ImportStep.
 	predecessor *sealedManager

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
@@ -154,7 +155,9 @@ func (m *Manager) admitTransaction(call Call, header *api.TransactionHeader) *tr
 	}
 	m.lastEpoch++
 	c := m.openTransaction(header, m.lastEpoch)
-	if header.Rebuild {
+	if m.partition.Outcomes.PrecedesAbortFence(c.ID) {
+		m.abortAtLimit(c, fmt.Sprintf("it began too long ago for partition %d, which has refused many transactions for lack of disk space", m.id))
+	} else if header.Rebuild {
 		m.Metrics.Increment(metrics.ContextsRebuilt)
 		// A listing may have shown the lost context.
 		c.isIDListed = true

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
@@ -39,6 +38,10 @@ func (m *Manager) ensureStatementMarker(c *transaction, header *api.TransactionH
 	if m.hasStatementMarker(c.ID) {
 		return !m.isMarkerPending[c.ID]
 	}
+	// The fence already keeps the token from opening another context.
+	if m.partition.Outcomes.PrecedesAbortFence(c.ID) {
+		return true
+	}
 	// Its marker would not be stored, and it cannot commit.
 	if c.ID.StartTime() < m.partition.State.ExpiryTimestamp {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
@@ -52,8 +55,7 @@ func (m *Manager) ensureStatementMarker(c *transaction, header *api.TransactionH
 	}
 	m.isMarkerPending[c.ID] = true
 	markerID := getMarkerID(c.ID)
-	marker := &api.Finish{TransactionId: markerID[:], Outcome: api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_UNSPECIFIED)}
-	m.leader.Propose(&logpb.Command{Body: &logpb.Command_Finish{Finish: marker}}, func(storage.Effects) {
+	m.leader.Propose(m.newFinishCommand(markerID[:], api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_UNSPECIFIED)), func(storage.Effects) {
 		if delete(m.isMarkerPending, c.ID); !m.leader.IsFrozen() {
 			m.executeCall(c)
 		}

@@ -13,6 +13,7 @@ func (m *Manager) handleStatus(call Call, status *api.Status) {
 	}
 	switch {
 	case m.reportRecord(call, id, c):
+	case c == nil && m.answerFromAbortFence(call, status):
 	case !status.Settle, m.clients.awaitsCommit(status, c):
 		mayLackRecord := c == nil && m.records.MayLackForeignRecord(status) || m.records.MayHaveLostRecord(status)
 		m.leader.RespondAsLeader(call, m.resolver.NewUndecidedResponse(status, mayLackRecord))

@@ -62,3 +62,6 @@ const SplitOffRows Feature = 4
 
 // StopReceipts keeps a cleanly stopped voter from being demoted, since all recoveries can read its receipt.
 const StopReceipts Feature = 4
+
+// TemporaryAborts lets a fence on start times replace the abort records of a partition with a full disk.
+const TemporaryAborts Feature = 5

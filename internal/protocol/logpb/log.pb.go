@@ -111,9 +111,11 @@ type Command struct {
 	//	*Command_SnapshotCatalog
 	//	*Command_SyncSnapshots
 	//	*Command_DropNamedPin
-	Body          isCommand_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isCommand_Body `protobuf_oneof:"body"`
+	// May accompany a finish with an abort. Needs format version 5.
+	TemporaryAbort *TemporaryAbort `protobuf:"bytes,720,opt,name=temporary_abort,json=temporaryAbort,proto3" json:"temporary_abort,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -423,6 +425,13 @@ func (x *Command) GetDropNamedPin() uint64 {
 	return 0
 }
 
+func (x *Command) GetTemporaryAbort() *TemporaryAbort {
+	if x != nil {
+		return x.TemporaryAbort
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -627,6 +636,52 @@ func (*Command_SyncSnapshots) isCommand_Body() {}
 
 func (*Command_DropNamedPin) isCommand_Body() {}
 
+// The outcome is stored only until PartitionState.abort_fence passes its start time.
+type TemporaryAbort struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Raises PartitionState.abort_fence, if it is higher.
+	AbortFence    int64 `protobuf:"varint,1,opt,name=abort_fence,json=abortFence,proto3" json:"abort_fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TemporaryAbort) Reset() {
+	*x = TemporaryAbort{}
+	mi := &file_logpb_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TemporaryAbort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TemporaryAbort) ProtoMessage() {}
+
+func (x *TemporaryAbort) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TemporaryAbort.ProtoReflect.Descriptor instead.
+func (*TemporaryAbort) Descriptor() ([]byte, []int) {
+	return file_logpb_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TemporaryAbort) GetAbortFence() int64 {
+	if x != nil {
+		return x.AbortFence
+	}
+	return 0
+}
+
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -640,7 +695,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_logpb_log_proto_msgTypes[1]
+	mi := &file_logpb_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +707,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[1]
+	mi := &file_logpb_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +720,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{1}
+	return file_logpb_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -721,7 +776,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_logpb_log_proto_msgTypes[2]
+	mi := &file_logpb_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +788,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[2]
+	mi := &file_logpb_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +801,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{2}
+	return file_logpb_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransactionRecord) GetId() []byte {
@@ -841,7 +896,7 @@ type TransactionContext struct {
 
 func (x *TransactionContext) Reset() {
 	*x = TransactionContext{}
-	mi := &file_logpb_log_proto_msgTypes[3]
+	mi := &file_logpb_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +908,7 @@ func (x *TransactionContext) String() string {
 func (*TransactionContext) ProtoMessage() {}
 
 func (x *TransactionContext) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[3]
+	mi := &file_logpb_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +921,7 @@ func (x *TransactionContext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionContext.ProtoReflect.Descriptor instead.
 func (*TransactionContext) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{3}
+	return file_logpb_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransactionContext) GetHeader() *api.TransactionHeader {
@@ -943,7 +998,7 @@ type TransactionContexts struct {
 
 func (x *TransactionContexts) Reset() {
 	*x = TransactionContexts{}
-	mi := &file_logpb_log_proto_msgTypes[4]
+	mi := &file_logpb_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1010,7 @@ func (x *TransactionContexts) String() string {
 func (*TransactionContexts) ProtoMessage() {}
 
 func (x *TransactionContexts) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[4]
+	mi := &file_logpb_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1023,7 @@ func (x *TransactionContexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionContexts.ProtoReflect.Descriptor instead.
 func (*TransactionContexts) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{4}
+	return file_logpb_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransactionContexts) GetContexts() []*TransactionContext {
@@ -1019,7 +1074,7 @@ type ReadOnlyCommit struct {
 
 func (x *ReadOnlyCommit) Reset() {
 	*x = ReadOnlyCommit{}
-	mi := &file_logpb_log_proto_msgTypes[5]
+	mi := &file_logpb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1086,7 @@ func (x *ReadOnlyCommit) String() string {
 func (*ReadOnlyCommit) ProtoMessage() {}
 
 func (x *ReadOnlyCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[5]
+	mi := &file_logpb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1099,7 @@ func (x *ReadOnlyCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyCommit.ProtoReflect.Descriptor instead.
 func (*ReadOnlyCommit) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{5}
+	return file_logpb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadOnlyCommit) GetEpoch() uint64 {
@@ -1073,7 +1128,7 @@ type ContextTimers struct {
 
 func (x *ContextTimers) Reset() {
 	*x = ContextTimers{}
-	mi := &file_logpb_log_proto_msgTypes[6]
+	mi := &file_logpb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1140,7 @@ func (x *ContextTimers) String() string {
 func (*ContextTimers) ProtoMessage() {}
 
 func (x *ContextTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[6]
+	mi := &file_logpb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1153,7 @@ func (x *ContextTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextTimers.ProtoReflect.Descriptor instead.
 func (*ContextTimers) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{6}
+	return file_logpb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContextTimers) GetId() []byte {
@@ -1141,7 +1196,7 @@ type HandoffChunk struct {
 
 func (x *HandoffChunk) Reset() {
 	*x = HandoffChunk{}
-	mi := &file_logpb_log_proto_msgTypes[7]
+	mi := &file_logpb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1208,7 @@ func (x *HandoffChunk) String() string {
 func (*HandoffChunk) ProtoMessage() {}
 
 func (x *HandoffChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[7]
+	mi := &file_logpb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1221,7 @@ func (x *HandoffChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffChunk.ProtoReflect.Descriptor instead.
 func (*HandoffChunk) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{7}
+	return file_logpb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HandoffChunk) GetFormatVersion() uint32 {
@@ -1216,7 +1271,7 @@ type RetentionTick struct {
 
 func (x *RetentionTick) Reset() {
 	*x = RetentionTick{}
-	mi := &file_logpb_log_proto_msgTypes[8]
+	mi := &file_logpb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1283,7 @@ func (x *RetentionTick) String() string {
 func (*RetentionTick) ProtoMessage() {}
 
 func (x *RetentionTick) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[8]
+	mi := &file_logpb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1296,7 @@ func (x *RetentionTick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionTick.ProtoReflect.Descriptor instead.
 func (*RetentionTick) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{8}
+	return file_logpb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetentionTick) GetElapsed() int64 {
@@ -1277,7 +1332,7 @@ type KeptOutcomes struct {
 
 func (x *KeptOutcomes) Reset() {
 	*x = KeptOutcomes{}
-	mi := &file_logpb_log_proto_msgTypes[9]
+	mi := &file_logpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1344,7 @@ func (x *KeptOutcomes) String() string {
 func (*KeptOutcomes) ProtoMessage() {}
 
 func (x *KeptOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[9]
+	mi := &file_logpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1357,7 @@ func (x *KeptOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptOutcomes.ProtoReflect.Descriptor instead.
 func (*KeptOutcomes) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{9}
+	return file_logpb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeptOutcomes) GetAdded() []*api.Finish {
@@ -1330,7 +1385,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_logpb_log_proto_msgTypes[10]
+	mi := &file_logpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1397,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[10]
+	mi := &file_logpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1410,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{10}
+	return file_logpb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetentionMark) GetStartTime() int64 {
@@ -1389,7 +1444,7 @@ type IntentOwner struct {
 
 func (x *IntentOwner) Reset() {
 	*x = IntentOwner{}
-	mi := &file_logpb_log_proto_msgTypes[11]
+	mi := &file_logpb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1456,7 @@ func (x *IntentOwner) String() string {
 func (*IntentOwner) ProtoMessage() {}
 
 func (x *IntentOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[11]
+	mi := &file_logpb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1469,7 @@ func (x *IntentOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentOwner.ProtoReflect.Descriptor instead.
 func (*IntentOwner) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{11}
+	return file_logpb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IntentOwner) GetId() []byte {
@@ -1472,7 +1527,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_logpb_log_proto_msgTypes[12]
+	mi := &file_logpb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1539,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[12]
+	mi := &file_logpb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1552,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{12}
+	return file_logpb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UndoRecord) GetTimestamp() int64 {
@@ -1542,7 +1597,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_logpb_log_proto_msgTypes[13]
+	mi := &file_logpb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1609,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[13]
+	mi := &file_logpb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1622,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{13}
+	return file_logpb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotPin) GetPin() *api.Pin {
@@ -1631,7 +1686,7 @@ type PinOpening struct {
 
 func (x *PinOpening) Reset() {
 	*x = PinOpening{}
-	mi := &file_logpb_log_proto_msgTypes[14]
+	mi := &file_logpb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1698,7 @@ func (x *PinOpening) String() string {
 func (*PinOpening) ProtoMessage() {}
 
 func (x *PinOpening) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[14]
+	mi := &file_logpb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1711,7 @@ func (x *PinOpening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinOpening.ProtoReflect.Descriptor instead.
 func (*PinOpening) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{14}
+	return file_logpb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinOpening) GetSnapshotId() uint64 {
@@ -1684,7 +1739,7 @@ type PinTimers struct {
 
 func (x *PinTimers) Reset() {
 	*x = PinTimers{}
-	mi := &file_logpb_log_proto_msgTypes[15]
+	mi := &file_logpb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1751,7 @@ func (x *PinTimers) String() string {
 func (*PinTimers) ProtoMessage() {}
 
 func (x *PinTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[15]
+	mi := &file_logpb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1764,7 @@ func (x *PinTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinTimers.ProtoReflect.Descriptor instead.
 func (*PinTimers) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{15}
+	return file_logpb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PinTimers) GetPins() []*api.Pin {
@@ -1769,13 +1824,18 @@ type PartitionState struct {
 	NamedPins *api.SnapshotCatalog `protobuf:"bytes,681,opt,name=named_pins,json=namedPins,proto3" json:"named_pins,omitempty"`
 	// The latest snapshots that were closed while a Pin may have been in transit, oldest first. Needs format version 5.
 	ClosedSnapshotIds []uint64 `protobuf:"fixed64,58,rep,packed,name=closed_snapshot_ids,json=closedSnapshotIds,proto3" json:"closed_snapshot_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// IDs with an earlier start time can open no context, and their temporary aborts are deleted.
+	// This field and the next need format version 5.
+	AbortFence int64 `protobuf:"varint,720,opt,name=abort_fence,json=abortFence,proto3" json:"abort_fence,omitempty"`
+	// The temporary aborts that were stored since abort_fence last rose.
+	TemporaryAbortCount uint64 `protobuf:"varint,721,opt,name=temporary_abort_count,json=temporaryAbortCount,proto3" json:"temporary_abort_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_logpb_log_proto_msgTypes[16]
+	mi := &file_logpb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1847,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[16]
+	mi := &file_logpb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1860,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{16}
+	return file_logpb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionState) GetPartition() *api.Descriptor {
@@ -1985,6 +2045,20 @@ func (x *PartitionState) GetClosedSnapshotIds() []uint64 {
 	return nil
 }
 
+func (x *PartitionState) GetAbortFence() int64 {
+	if x != nil {
+		return x.AbortFence
+	}
+	return 0
+}
+
+func (x *PartitionState) GetTemporaryAbortCount() uint64 {
+	if x != nil {
+		return x.TemporaryAbortCount
+	}
+	return 0
+}
+
 // The partition's own commits with a timestamp above clock were applied at range_generation or later.
 type SplitPoint struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1996,7 +2070,7 @@ type SplitPoint struct {
 
 func (x *SplitPoint) Reset() {
 	*x = SplitPoint{}
-	mi := &file_logpb_log_proto_msgTypes[17]
+	mi := &file_logpb_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2082,7 @@ func (x *SplitPoint) String() string {
 func (*SplitPoint) ProtoMessage() {}
 
 func (x *SplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[17]
+	mi := &file_logpb_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2095,7 @@ func (x *SplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
 func (*SplitPoint) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{17}
+	return file_logpb_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitPoint) GetClock() int64 {
@@ -2054,7 +2128,7 @@ type HistoryPoint struct {
 
 func (x *HistoryPoint) Reset() {
 	*x = HistoryPoint{}
-	mi := &file_logpb_log_proto_msgTypes[18]
+	mi := &file_logpb_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2140,7 @@ func (x *HistoryPoint) String() string {
 func (*HistoryPoint) ProtoMessage() {}
 
 func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[18]
+	mi := &file_logpb_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2153,7 @@ func (x *HistoryPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPoint.ProtoReflect.Descriptor instead.
 func (*HistoryPoint) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{18}
+	return file_logpb_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryPoint) GetIndex() uint64 {
@@ -2122,7 +2196,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_logpb_log_proto_msgTypes[19]
+	mi := &file_logpb_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2208,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[19]
+	mi := &file_logpb_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2221,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{19}
+	return file_logpb_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -2207,7 +2281,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_logpb_log_proto_msgTypes[20]
+	mi := &file_logpb_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2293,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[20]
+	mi := &file_logpb_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2306,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{20}
+	return file_logpb_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogRecord) GetPartitionId() uint64 {
@@ -2359,7 +2433,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_logpb_log_proto_msgTypes[21]
+	mi := &file_logpb_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2445,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[21]
+	mi := &file_logpb_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2458,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{21}
+	return file_logpb_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -2423,7 +2497,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_logpb_log_proto_msgTypes[22]
+	mi := &file_logpb_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2509,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_log_proto_msgTypes[22]
+	mi := &file_logpb_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2522,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_logpb_log_proto_rawDescGZIP(), []int{22}
+	return file_logpb_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *History) GetGeneration() uint64 {
@@ -2519,7 +2593,7 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\n" +
-	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\x9d\f\n" +
+	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xe2\f\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2554,8 +2628,12 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\bcheck_id\x18\x8a\x05 \x01(\x06H\x00R\acheckId\x12H\n" +
 	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\x0fsnapshotCatalog\x12D\n" +
 	"\x0esync_snapshots\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\rsyncSnapshots\x12'\n" +
-	"\x0edrop_named_pin\x18\xaa\x05 \x01(\x06H\x00R\fdropNamedPinB\x06\n" +
-	"\x04body\"Y\n" +
+	"\x0edrop_named_pin\x18\xaa\x05 \x01(\x06H\x00R\fdropNamedPin\x12C\n" +
+	"\x0ftemporary_abort\x18\xd0\x05 \x01(\v2\x19.handoffdb.TemporaryAbortR\x0etemporaryAbortB\x06\n" +
+	"\x04body\"1\n" +
+	"\x0eTemporaryAbort\x12\x1f\n" +
+	"\vabort_fence\x18\x01 \x01(\x03R\n" +
+	"abortFence\"Y\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x19\n" +
@@ -2646,7 +2724,8 @@ const file_logpb_log_proto_rawDesc = "" +
 	"snapshotId\x12-\n" +
 	"\x12reported_timestamp\x18\x02 \x01(\x03R\x11reportedTimestamp\"/\n" +
 	"\tPinTimers\x12\"\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xda\t\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0e.handoffdb.PinR\x04pins\"\xb1\n" +
+	"\n" +
 	"\x0ePartitionState\x123\n" +
 	"\tpartition\x18\x01 \x01(\v2\x15.handoffdb.DescriptorR\tpartition\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -2679,7 +2758,10 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\x0fsnapshotCatalog\x12:\n" +
 	"\n" +
 	"named_pins\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\tnamedPins\x12.\n" +
-	"\x13closed_snapshot_ids\x18: \x03(\x06R\x11closedSnapshotIds\"M\n" +
+	"\x13closed_snapshot_ids\x18: \x03(\x06R\x11closedSnapshotIds\x12 \n" +
+	"\vabort_fence\x18\xd0\x05 \x01(\x03R\n" +
+	"abortFence\x123\n" +
+	"\x15temporary_abort_count\x18\xd1\x05 \x01(\x04R\x13temporaryAbortCount\"M\n" +
 	"\n" +
 	"SplitPoint\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12)\n" +
@@ -2749,110 +2831,112 @@ func file_logpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_logpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_logpb_log_proto_goTypes = []any{
 	(RequestProgress)(0),          // 0: handoffdb.RequestProgress
 	(*Command)(nil),               // 1: handoffdb.Command
-	(*Lock)(nil),                  // 2: handoffdb.Lock
-	(*TransactionRecord)(nil),     // 3: handoffdb.TransactionRecord
-	(*TransactionContext)(nil),    // 4: handoffdb.TransactionContext
-	(*TransactionContexts)(nil),   // 5: handoffdb.TransactionContexts
-	(*ReadOnlyCommit)(nil),        // 6: handoffdb.ReadOnlyCommit
-	(*ContextTimers)(nil),         // 7: handoffdb.ContextTimers
-	(*HandoffChunk)(nil),          // 8: handoffdb.HandoffChunk
-	(*RetentionTick)(nil),         // 9: handoffdb.RetentionTick
-	(*KeptOutcomes)(nil),          // 10: handoffdb.KeptOutcomes
-	(*RetentionMark)(nil),         // 11: handoffdb.RetentionMark
-	(*IntentOwner)(nil),           // 12: handoffdb.IntentOwner
-	(*UndoRecord)(nil),            // 13: handoffdb.UndoRecord
-	(*SnapshotPin)(nil),           // 14: handoffdb.SnapshotPin
-	(*PinOpening)(nil),            // 15: handoffdb.PinOpening
-	(*PinTimers)(nil),             // 16: handoffdb.PinTimers
-	(*PartitionState)(nil),        // 17: handoffdb.PartitionState
-	(*SplitPoint)(nil),            // 18: handoffdb.SplitPoint
-	(*HistoryPoint)(nil),          // 19: handoffdb.HistoryPoint
-	(*LogEntry)(nil),              // 20: handoffdb.LogEntry
-	(*LogRecord)(nil),             // 21: handoffdb.LogRecord
-	(*LogBatch)(nil),              // 22: handoffdb.LogBatch
-	(*History)(nil),               // 23: handoffdb.History
-	(*api.Finish)(nil),            // 24: handoffdb.Finish
-	(*api.Split)(nil),             // 25: handoffdb.Split
-	(*api.Pin)(nil),               // 26: handoffdb.Pin
-	(*api.Unpin)(nil),             // 27: handoffdb.Unpin
-	(*api.RestoreState)(nil),      // 28: handoffdb.RestoreState
-	(*api.CutRecord)(nil),         // 29: handoffdb.CutRecord
-	(*api.FeedCatalog)(nil),       // 30: handoffdb.FeedCatalog
-	(*api.SyncFeeds)(nil),         // 31: handoffdb.SyncFeeds
-	(*api.ClockGap)(nil),          // 32: handoffdb.ClockGap
-	(*api.SnapshotCatalog)(nil),   // 33: handoffdb.SnapshotCatalog
-	(*api.Mutation)(nil),          // 34: handoffdb.Mutation
-	(*api.TransactionHeader)(nil), // 35: handoffdb.TransactionHeader
-	(api.AbortCause)(0),           // 36: handoffdb.AbortCause
-	(*api.RangeRead)(nil),         // 37: handoffdb.RangeRead
-	(*api.Value)(nil),             // 38: handoffdb.Value
-	(*api.Descriptor)(nil),        // 39: handoffdb.Descriptor
-	(*ChangeLogState)(nil),        // 40: handoffdb.ChangeLogState
-	(*api.ReplicaProgress)(nil),   // 41: handoffdb.ReplicaProgress
+	(*TemporaryAbort)(nil),        // 2: handoffdb.TemporaryAbort
+	(*Lock)(nil),                  // 3: handoffdb.Lock
+	(*TransactionRecord)(nil),     // 4: handoffdb.TransactionRecord
+	(*TransactionContext)(nil),    // 5: handoffdb.TransactionContext
+	(*TransactionContexts)(nil),   // 6: handoffdb.TransactionContexts
+	(*ReadOnlyCommit)(nil),        // 7: handoffdb.ReadOnlyCommit
+	(*ContextTimers)(nil),         // 8: handoffdb.ContextTimers
+	(*HandoffChunk)(nil),          // 9: handoffdb.HandoffChunk
+	(*RetentionTick)(nil),         // 10: handoffdb.RetentionTick
+	(*KeptOutcomes)(nil),          // 11: handoffdb.KeptOutcomes
+	(*RetentionMark)(nil),         // 12: handoffdb.RetentionMark
+	(*IntentOwner)(nil),           // 13: handoffdb.IntentOwner
+	(*UndoRecord)(nil),            // 14: handoffdb.UndoRecord
+	(*SnapshotPin)(nil),           // 15: handoffdb.SnapshotPin
+	(*PinOpening)(nil),            // 16: handoffdb.PinOpening
+	(*PinTimers)(nil),             // 17: handoffdb.PinTimers
+	(*PartitionState)(nil),        // 18: handoffdb.PartitionState
+	(*SplitPoint)(nil),            // 19: handoffdb.SplitPoint
+	(*HistoryPoint)(nil),          // 20: handoffdb.HistoryPoint
+	(*LogEntry)(nil),              // 21: handoffdb.LogEntry
+	(*LogRecord)(nil),             // 22: handoffdb.LogRecord
+	(*LogBatch)(nil),              // 23: handoffdb.LogBatch
+	(*History)(nil),               // 24: handoffdb.History
+	(*api.Finish)(nil),            // 25: handoffdb.Finish
+	(*api.Split)(nil),             // 26: handoffdb.Split
+	(*api.Pin)(nil),               // 27: handoffdb.Pin
+	(*api.Unpin)(nil),             // 28: handoffdb.Unpin
+	(*api.RestoreState)(nil),      // 29: handoffdb.RestoreState
+	(*api.CutRecord)(nil),         // 30: handoffdb.CutRecord
+	(*api.FeedCatalog)(nil),       // 31: handoffdb.FeedCatalog
+	(*api.SyncFeeds)(nil),         // 32: handoffdb.SyncFeeds
+	(*api.ClockGap)(nil),          // 33: handoffdb.ClockGap
+	(*api.SnapshotCatalog)(nil),   // 34: handoffdb.SnapshotCatalog
+	(*api.Mutation)(nil),          // 35: handoffdb.Mutation
+	(*api.TransactionHeader)(nil), // 36: handoffdb.TransactionHeader
+	(api.AbortCause)(0),           // 37: handoffdb.AbortCause
+	(*api.RangeRead)(nil),         // 38: handoffdb.RangeRead
+	(*api.Value)(nil),             // 39: handoffdb.Value
+	(*api.Descriptor)(nil),        // 40: handoffdb.Descriptor
+	(*ChangeLogState)(nil),        // 41: handoffdb.ChangeLogState
+	(*api.ReplicaProgress)(nil),   // 42: handoffdb.ReplicaProgress
 }
 var file_logpb_log_proto_depIdxs = []int32{
-	3,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
-	3,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
-	24, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
-	3,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
-	8,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
-	25, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
-	26, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
-	27, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
-	27, // 8: handoffdb.Command.fenced_unpin:type_name -> handoffdb.Unpin
-	9,  // 9: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
-	28, // 10: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
-	3,  // 11: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
-	10, // 12: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
-	29, // 13: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
-	16, // 14: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
-	26, // 15: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
-	15, // 16: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
-	30, // 17: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
-	31, // 18: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
-	32, // 19: handoffdb.Command.clock_gap:type_name -> handoffdb.ClockGap
-	33, // 20: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	33, // 21: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
-	34, // 22: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	2,  // 23: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	35, // 24: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	34, // 25: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	2,  // 26: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	36, // 27: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	0,  // 28: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
-	37, // 29: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
-	4,  // 30: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	7,  // 31: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	6,  // 32: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	7,  // 33: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
-	24, // 34: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	38, // 35: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	26, // 36: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	26, // 37: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	39, // 38: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	12, // 39: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
-	14, // 40: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	11, // 41: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	28, // 42: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	19, // 43: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	19, // 44: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	18, // 45: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	30, // 46: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
-	40, // 47: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
-	33, // 48: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	33, // 49: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
-	20, // 50: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	41, // 51: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	21, // 52: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	4,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
+	4,  // 1: handoffdb.Command.prepare:type_name -> handoffdb.TransactionRecord
+	25, // 2: handoffdb.Command.finish:type_name -> handoffdb.Finish
+	4,  // 3: handoffdb.Command.spill:type_name -> handoffdb.TransactionRecord
+	9,  // 4: handoffdb.Command.handoff:type_name -> handoffdb.HandoffChunk
+	26, // 5: handoffdb.Command.split:type_name -> handoffdb.Split
+	27, // 6: handoffdb.Command.pin:type_name -> handoffdb.Pin
+	28, // 7: handoffdb.Command.unpin:type_name -> handoffdb.Unpin
+	28, // 8: handoffdb.Command.fenced_unpin:type_name -> handoffdb.Unpin
+	10, // 9: handoffdb.Command.retention_tick:type_name -> handoffdb.RetentionTick
+	29, // 10: handoffdb.Command.restore_state:type_name -> handoffdb.RestoreState
+	4,  // 11: handoffdb.Command.restore_rows:type_name -> handoffdb.TransactionRecord
+	11, // 12: handoffdb.Command.kept_outcomes:type_name -> handoffdb.KeptOutcomes
+	30, // 13: handoffdb.Command.cut:type_name -> handoffdb.CutRecord
+	17, // 14: handoffdb.Command.pin_timers:type_name -> handoffdb.PinTimers
+	27, // 15: handoffdb.Command.unopened_pin:type_name -> handoffdb.Pin
+	16, // 16: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
+	31, // 17: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
+	32, // 18: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
+	33, // 19: handoffdb.Command.clock_gap:type_name -> handoffdb.ClockGap
+	34, // 20: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	34, // 21: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
+	2,  // 22: handoffdb.Command.temporary_abort:type_name -> handoffdb.TemporaryAbort
+	35, // 23: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	3,  // 24: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	36, // 25: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	35, // 26: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	3,  // 27: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	37, // 28: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	0,  // 29: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
+	38, // 30: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
+	5,  // 31: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	8,  // 32: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	7,  // 33: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	8,  // 34: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
+	25, // 35: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	39, // 36: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	27, // 37: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	27, // 38: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	40, // 39: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	13, // 40: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
+	15, // 41: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	12, // 42: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	29, // 43: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	20, // 44: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	20, // 45: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	19, // 46: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	31, // 47: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
+	41, // 48: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
+	34, // 49: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	34, // 50: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
+	21, // 51: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	42, // 52: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	22, // 53: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_logpb_log_proto_init() }
@@ -2893,15 +2977,15 @@ func file_logpb_log_proto_init() {
 		(*Command_SyncSnapshots)(nil),
 		(*Command_DropNamedPin)(nil),
 	}
-	file_logpb_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_logpb_log_proto_msgTypes[21].OneofWrappers = []any{}
+	file_logpb_log_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_log_proto_rawDesc), len(file_logpb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

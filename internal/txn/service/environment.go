@@ -27,6 +27,12 @@ type Settings struct {
 	StepBytes int
 	// CleanupCount is the number of records that one cleanup entry visits.
 	CleanupCount int
+	// AbortFenceDelay is how far the abort fence of a partition with an exhausted disk stays behind the clock.
+	// An older transaction cannot begin to use the partition.
+	AbortFenceDelay time.Duration
+	// FencedAbortCount is the number of further aborts after which that fence rises, so that
+	// occasional refusals end no other transaction.
+	FencedAbortCount uint64
 	// BufferBytes bounds the memory of all transactions and unanswered requests on one event
 	// loop. Past half of it transactions spill earlier; past all of it new ones are refused.
 	BufferBytes int

@@ -70,6 +70,7 @@ var plantedScenarios = []struct {
 	{"TestJointResizeSeeds", runJointResizeSeed, plantedResizeBugs},
 	{"TestSilentClientSeeds", runSilentClientSeed, plantedSilentClientBugs},
 	{"TestSlowClientSeeds", runSlowClientSeed, plantedSlowClientBugs},
+	{"TestAbortFenceSeeds", runAbortFenceSeed, plantedAbortFenceBugs},
 	{"TestPurgeSeeds", runPurgeSeed, plantedPurgeBugs},
 	{"TestSnapshotOrderSeeds", runSnapshotOrderSeed, plantedCutBugs},
 }
