@@ -3,43 +3,122 @@ package txn
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
+	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
+	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/resolver"
 )
 
-// knownIssueTransactionCount is the number of transactions that must all log at one instant.
-const knownIssueTransactionCount = 10_000
+// refusalsPerSecond is the rate of runRefusals.
+const refusalsPerSecond = 100
 
-// requireUnboundedRecords requires that each call of runTransaction logs an entry on an exhausted disk.
-func requireUnboundedRecords(t *testing.T, runTransaction func(f *fixture)) {
+func newExhaustedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.replica.Replica, f.resources.Settings.Retention = exhaustedReplica{f}, 24*time.Hour
-	for index := range knownIssueTransactionCount {
-		previousIndex := f.Partition.State.AppliedIndex
-		runTransaction(f)
-		if f.Partition.State.AppliedIndex == previousIndex {
-			t.Fatalf("transaction %d logged nothing, expected the known issue; once it is fixed, require the bound, and remove it from README.md", index)
+	return f
+}
+
+// runRefusals calls runTransaction refusalsPerSecond times in each second of duration.
+func (f *fixture) runRefusals(duration time.Duration, runTransaction func(f *fixture)) {
+	for range duration / time.Second {
+		for range refusalsPerSecond {
+			runTransaction(f)
 		}
+		f.advanceTime(time.Second)
 	}
 }
 
-// Expected to fail: an exhausted disk must bound the records of the transactions that it refuses.
-func TestKnownIssueRefusedDetachedPaymentsLogWithoutBound(t *testing.T) {
-	t.Run("statement marker", func(t *testing.T) {
-		requireUnboundedRecords(t, func(f *fixture) { f.send(f.begin().newFirstDetachedStatement()) })
-	})
-	t.Run("abort", func(t *testing.T) {
-		requireUnboundedRecords(t, func(f *fixture) {
-			txn := f.begin()
-			txn.commit(newPut("b", "1"))
-			txn.forceOutcome()
-		})
-	})
+func runRefusedCommit(f *fixture) {
+	txn := f.begin()
+	require.True(f, txn.commit(newPut("b", "1")).Response.GetError().GetDiskFull())
+	f.requireState(txn.forceOutcome(), aborted)
 }
 
-// Expected to fail: an exhausted disk must bound the records of participants that free no space.
-func TestKnownIssuePreparesWithoutWritesLogWithoutBound(t *testing.T) {
-	requireUnboundedRecords(t, func(f *fixture) {
+func (f *fixture) countStoredOutcomes() (count int) {
+	f.Store.Flush()
+	iterator := f.engine.NewIterator(storage.MakeRecordSpan(1))
+	defer iterator.Close()
+	for iterator.Next() {
+		if storage.IsOutcomeKey(iterator.Key()) {
+			for range storage.DecodeOutcomes(iterator.Key(), iterator.Value()) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestExhaustedDiskBoundsOutcomesOfRefusedTransactions(t *testing.T) {
+	for name, runTransaction := range map[string]func(*fixture){
+		"refused commit":   runRefusedCommit,
+		"statement marker": func(f *fixture) { f.requireResult(f.send(f.begin().newFirstDetachedStatement()), "") },
+		"prepare beside a refusing participant": func(f *fixture) {
+			txn := f.begin()
+			f.requireResult(txn.readKey("a"), "")
+			txn.prepare()
+			outcome := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)
+			outcome.AbortReceipt = resolver.ComputeAbortReceipt(api.TransactionID(txn.header.Id), 2)
+			txn.sendFinish(outcome)
+			f.requireState(txn.forceOutcome(), aborted)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newExhaustedFixture(t)
+			f.runRefusals(time.Minute, runTransaction)
+			require.LessOrEqual(t, f.countStoredOutcomes(), 15*refusalsPerSecond)
+		})
+	}
+}
+
+func TestAbortFenceKeepsOutcomes(t *testing.T) {
+	f := newExhaustedFixture(t)
+	refused, deleter, detached, open := f.begin(), f.begin(), f.begin(), f.begin()
+	f.requireState(refused.forceOutcome(), aborted)
+	f.requireState(deleter.commit(newDeletes("c", deletedKeyBytes)...), committed)
+	firstStatement := detached.newFirstDetachedStatement()
+	f.requireResult(f.send(firstStatement), "")
+	open.header.TimeoutMs = api.ConvertToMilliseconds(time.Minute)
+	open.readKey("d")
+	f.runRefusals(20*time.Second, runRefusedCommit)
+	require.Nil(t, f.Partition.Outcomes.Get(api.TransactionID(refused.header.Id)))
+	f.requireState(open.commit(newDeletes("d", deletedKeyBytes)...), committed)
+
+	// The next leader has space.
+	f.startTerm()
+	f.requireState(deleter.forceOutcome(), committed)
+	f.requireAbort(f.send(&api.Request{Body: &api.Request_Status{Status: &api.Status{TransactionId: refused.header.Id}}}), api.AbortCause_ABORT_CAUSE_SETTLED)
+	f.requireState(f.send(firstStatement), aborted)
+	f.requireAbort(refused.commit(newPut("b", "1")), api.AbortCause_ABORT_CAUSE_OVERLOADED)
+	f.requireValue("b", "")
+	f.requireState(f.begin().commit(newPut("b", "2")), committed)
+}
+
+func TestTemporaryAbortIsPurgedWithOtherOutcomes(t *testing.T) {
+	f := newExhaustedFixture(t)
+	runRefusedCommit(f)
+	f.ApplyCommand(&logpb.Command{Body: &logpb.Command_PurgeOutcomes{PurgeOutcomes: f.GetWallTime() + 1}})
+	require.Zero(t, f.countStoredOutcomes())
+}
+
+// Expected to fail: the bound needs format version 5.
+func TestKnownIssueRefusalsAreStoredWithoutBoundBeforeFormatVersion5(t *testing.T) {
+	f := newExhaustedFixture(t)
+	f.FormatVersion = uint32(format.TemporaryAborts) - 1
+	f.runRefusals(20*time.Second, runRefusedCommit)
+	require.Equal(t, 20*refusalsPerSecond, f.countStoredOutcomes())
+}
+
+// Expected to fail: an exhausted disk must bound the outcomes of commits that free no space.
+func TestKnownIssueCommitsWithoutWritesAreStoredWithoutBound(t *testing.T) {
+	f := newExhaustedFixture(t)
+	f.runRefusals(20*time.Second, func(f *fixture) {
 		txn := f.begin()
 		f.requireResult(txn.readKey("a"), "")
-		txn.sendCommit([]uint64{1, 2}, nil)
+		txn.finishCommitted(txn.prepare())
 	})
+	require.Equal(t, 20*refusalsPerSecond, f.countStoredOutcomes())
 }
