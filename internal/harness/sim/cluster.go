@@ -65,11 +65,11 @@ type Cluster struct {
 	// DropsReplayedCommits admits no duplicate of a commit, as a real connection does. Frequent full disks need
 	// that, since a client takes their refusal as final unless it has resent the commit itself.
 	DropsReplayedCommits bool
-	Network           *Network
-	Machines          []*Machine
-	machinesByAddress map[string]*Machine
-	hosts             []*Host
-	ClientNetworks    []*ClientNetwork
+	Network              *Network
+	Machines             []*Machine
+	machinesByAddress    map[string]*Machine
+	hosts                []*Host
+	ClientNetworks       []*ClientNetwork
 	// ReplicaCount is the number of voters of a healthy partition.
 	ReplicaCount   int
 	foundingPolicy *api.ClusterPolicy

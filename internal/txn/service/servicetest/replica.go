@@ -73,7 +73,7 @@ func NewReplicaOn(t testing.TB, target engine.Engine, environment *service.Envir
 			SpillBytes: 1 << 10, EscalationBytes: 1 << 10, BulkBytes: 1 << 10, StepBytes: 4 << 20, CleanupCount: 4, BufferBytes: 1 << 30, Retention: time.Minute,
 			AbortFenceDelay: 10 * time.Second, FencedAbortCount: 256,
 		},
-		Loop:     eventloop.New(func() time.Duration { return r.Now }, func() {}), Runtime: r, Metrics: &metrics.Counters{},
+		Loop: eventloop.New(func() time.Duration { return r.Now }, func() {}), Runtime: r, Metrics: &metrics.Counters{},
 		GetClampedTime: r.GetWallTime, ClockPeak: &wallclock.Peak{},
 	}
 	r.Partition = r.Store.Load(1, r.Now)
