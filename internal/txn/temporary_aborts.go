@@ -36,7 +36,7 @@ func (m *Manager) planAbortFence() int64 {
 	if m.disk.getDiskShortage().State != api.DiskState_DISK_STATE_EXHAUSTED {
 		delay *= fullDelayFactor
 	}
-	fence := min(m.Runtime.GetWallTime(), m.GetClampedTime()) - int64(delay)
+	fence := m.GetClampedTime() - int64(delay)
 	if state.TemporaryAbortCount < m.Settings.FencedAbortCount || fence < max(state.AbortFence, m.proposedAbortFence)+int64(delay/fenceStepDivisor) {
 		return 0
 	}
