@@ -72,14 +72,14 @@ func (n *Node) exclude(err error) {
 
 func (n *Node) isExcluded() bool { return n.exclusion.Load() != nil }
 
-// gatedNetwork silences the replicas of an excluded or stopping node.
+// gatedNetwork silences the replicas of an excluded node.
 type gatedNetwork struct {
 	env.Network
 	node *Node
 }
 
 func (g gatedNetwork) GetSender(nodeID uint64, class env.Class) env.Sender {
-	if g.node.isExcluded() || g.node.isSilenced.Load() {
+	if g.node.isExcluded() {
 		return discardingSender{}
 	}
 	return g.Network.GetSender(nodeID, class)

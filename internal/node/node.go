@@ -74,8 +74,6 @@ type Node struct {
 	exclusion atomic.Pointer[error]
 	// isFenced keeps the node from receiving a replica while it is about to leave.
 	isFenced atomic.Bool
-	// isSilenced keeps the replicas from sending once their state is read for a stop receipt.
-	isSilenced atomic.Bool
 	// sharedView is view, for other goroutines.
 	sharedView atomic.Pointer[liveness.View]
 

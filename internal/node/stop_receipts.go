@@ -66,12 +66,11 @@ func (n *Node) SilenceReplicas(done func([]*api.StoppedReplica)) (isSilenced boo
 	view := n.getSharedView()
 	isAvailable := func(id uint64) bool {
 		peer, isMonitored := view[id]
-		return id != n.id && (peer.IsReachable || !isMonitored)
+		return peer.IsReachable || !isMonitored
 	}
 	if n.GetLeaderCount() > 0 || !n.directory.GetRoute(api.MetadataPartitionID).GetPartition().CanAcknowledge(isAvailable) {
 		return false
 	}
-	n.isSilenced.Store(true)
-	n.replicas.CollectStoppedReplicas(done)
+	n.replicas.SilenceReplicas(done)
 	return true
 }

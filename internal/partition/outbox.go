@@ -3,6 +3,7 @@ package partition
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
@@ -15,6 +16,8 @@ import (
 // must arrive behind the earlier appends, and so must the request to take over.
 type outbox struct {
 	network env.Network
+	// isSilenced is set once the replicas' states are read for a stop receipt.
+	isSilenced bool
 	// senders is in the order of their first messages.
 	senders  []env.Sender
 	isQueued map[env.Sender]bool
@@ -48,8 +51,17 @@ func (o *outbox) sendMessage(sender env.Sender, message proto.Message) {
 	}
 }
 
+// discardsMessagesOf exempts the metadata partition, which has no receipts. The entry
+// that stores a receipt may need the copy on the stopping node.
+func (o *outbox) discardsMessagesOf(partitionID uint64) bool {
+	return o.isSilenced && partitionID != api.MetadataPartitionID
+}
+
 // sendToPeer is sendMessage for another node.
 func (o *outbox) sendToPeer(nodeID uint64, class env.Class, message *peerpb.PeerMessage) {
+	if o.discardsMessagesOf(message.PartitionId) {
+		return
+	}
 	if frame := o.framesByNodeID[nodeID]; frame != nil && class == env.ClassData {
 		o.sendFrame(frame)
 	}
@@ -58,6 +70,9 @@ func (o *outbox) sendToPeer(nodeID uint64, class env.Class, message *peerpb.Peer
 
 // addToFrame queues a message to another node, for which consensus.FitsInFrame holds.
 func (o *outbox) addToFrame(partitionID uint64, message *consensus.Message, envelope *peerpb.RaftMessage) {
+	if o.discardsMessagesOf(partitionID) {
+		return
+	}
 	frame := o.framesByNodeID[message.GetTo()]
 	if frame == nil {
 		frame = &peerFrame{nodeID: message.GetTo()}
@@ -74,7 +89,7 @@ func (o *outbox) addToFrame(partitionID uint64, message *consensus.Message, enve
 func (o *outbox) sendFrame(frame *peerFrame) {
 	if !frame.IsEmpty() {
 		o.frameBody.RaftFrame = frame.TakeFrame()
-		// The sender must not be kept: the network silences a node that has left, or is storing its stop receipt.
+		// The sender must not be kept: the network silences a node that has left.
 		o.sendMessage(o.network.GetSender(frame.nodeID, env.ClassData), &o.frameMessage)
 	}
 }

@@ -26,11 +26,12 @@ func (s *ReplicaStore) SetReceipts(readID uint64, receipts []*api.StopReceipt) {
 	}
 }
 
-// CollectStoppedReplicas calls done, on some loop, once the states are durable. The caller must
-// have silenced the replicas.
-func (s *ReplicaStore) CollectStoppedReplicas(done func([]*api.StoppedReplica)) {
+// SilenceReplicas makes the replicas of user partitions send nothing from now on. It calls done,
+// on some loop, once their states are durable.
+func (s *ReplicaStore) SilenceReplicas(done func([]*api.StoppedReplica)) {
 	results := make([][]*api.StoppedReplica, len(s.workers))
 	s.runOnWorkers(func(index int, w *worker, finished func()) {
+		w.outbox.isSilenced = true
 		for _, r := range slices.Clone(w.replicas.Members()) {
 			if r.processReady(); r.isPaused() || r.state == nil || r.leader != nil {
 				continue

@@ -14,14 +14,14 @@
 //  1. Once a peer has admitted it, each process registers in its node's api.ProcessRecord. That consumes the receipt of its predecessor.
 //     It then reads all records, and refuses the earlier processes of their nodes.
 //  2. On SIGTERM, a node without leaders waits for its demotion from the metadata partition, which has no receipts.
-//     It silences its replicas, and stores their terms, votes, log positions and recovery counts. It marks the record as stopped only if it is still its own.
+//     It silences its other replicas, and stores their terms, votes, log positions and recovery counts. It marks the record as stopped only if it is still its own.
 //  3. A registered process polls the records of its absent peers. Its leaders do not demote a stopped
 //     voter, and its recoveries take the receipt for that voter's reply.
 //  4. A replica whose disk matches the consumed receipt needs the reply of only one other voter.
 //
 // # Invariants
 //
-//   - No replica sends anything after its state was read for a receipt.
+//   - No replica sends anything after its state was read for a receipt. The metadata replica runs until the exit.
 //   - A recovery uses only a receipt that was read after its start, and only for the same descriptor.
 //   - A process that cannot register leaves its predecessor's receipt unconsumed. It then recovers from
 //     both other voters, so each knows a higher recovery count than the receipt, which voids it.

@@ -44,8 +44,8 @@ type Node interface {
 	SetReceipts(readID uint64, receipts []*api.StopReceipt)
 	// AwaitsDemotion reports whether the metadata partition is about to demote this stopping node.
 	AwaitsDemotion() bool
-	// SilenceReplicas makes the replicas send nothing from now on, and then calls done with their durable
-	// state. It does neither if the node leads a partition, or the metadata partition needs its vote.
+	// SilenceReplicas makes the replicas of user partitions send nothing from now on, and then calls done with their
+	// durable state. It does neither if the node leads a partition, or the metadata partition cannot commit.
 	SilenceReplicas(done func([]*api.StoppedReplica)) (isSilenced bool)
 }
 

@@ -227,8 +227,8 @@ var plantedReceiptBugs = []plantedBug{
 		"Term: peer.Term, Last: peer.Last,",
 		"Term: peer.Term, Last: other.Last,",
 	}}},
-	{"an acknowledgement after the receipt", "node/stop_receipts.go", []replacement{{
-		"n.isSilenced.Store(true)",
+	{"an acknowledgement after the receipt", "partition/stop_receipts.go", []replacement{{
+		"w.outbox.isSilenced = true",
 		"",
 	}}},
 	{"a stopped voter that is demoted", "partition/membership/demotion.go", []replacement{{
