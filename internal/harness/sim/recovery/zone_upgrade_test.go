@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 func TestPartitionsServeAfterZoneUpgradeWithCrash(t *testing.T) {
 	t.Parallel()
 	for _, replicaCount := range []uint32{api.ReplicaCount, api.MaxVoterCount} {
-		for _, crashTime := range []time.Duration{-2 * time.Second, 100 * time.Millisecond, time.Second, 5 * time.Second, 10 * time.Second} {
+		for _, crashTime := range []time.Duration{-2 * time.Second, -100 * time.Millisecond, 0, 100 * time.Millisecond, time.Second, 5 * time.Second, 10 * time.Second} {
 			config := sim.NewScriptConfig()
 			config.NodeCount, config.KeepsReceipts, config.ClampsClocks, config.Policy = 5, true, true, &api.ClusterPolicy{ReplicaCount: replicaCount}
 			config.Zones = map[uint64]string{1: "east", 2: "north", 3: "west", 4: "east", 5: "west"}
@@ -35,14 +36,33 @@ func TestPartitionsServeAfterZoneUpgradeWithCrash(t *testing.T) {
 					}
 					_, err := s.Admin.AllocatePartitionID(s.NewContext())
 					s.RequireSuccess("write to the metadata partition", err)
-					// Three replicas need the receipts, which the metadata partition cannot store after an earlier crash.
-					if replicaCount == api.ReplicaCount && crashTime < time.Second {
-						crashed.StartProcess()
-					}
 					s.RequireValue(s.Store, sim.FirstKey, "paid")
 					s.PutValue(sim.SecondKey, "paid")
 				})
 			})
 		}
 	}
+}
+
+// Only two of the five metadata replicas remain, so a receipt needs the copy on a stopping node.
+func TestPartitionServesAfterCrashJustBeforeZoneStop(t *testing.T) {
+	t.Parallel()
+	config := newDefaultFiveNodeConfig()
+	config.KeepsReceipts = true
+	sim.RunScript(t, config, func(s *sim.Script) {
+		voterIDs := s.LocatePartition(1).Partition.Voters
+		otherIndex := slices.IndexFunc(s.Machines, func(m *sim.Machine) bool { return !slices.Contains(voterIDs, m.ID) })
+		zone := []*sim.Machine{s.GetMachine(voterIDs[1]), s.Machines[otherIndex]}
+		s.SleepFor(time.Second)
+		s.GetMachine(voterIDs[2]).CrashProcess(sim.CrashPowerLoss)
+		s.SleepFor(time.Second)
+		for _, m := range zone {
+			m.TerminateProcess(func() {})
+		}
+		s.SleepFor(sim.SettleDuration)
+		for _, m := range zone {
+			m.StartProcess()
+		}
+		s.PutValue(sim.FirstKey, "paid")
+	})
 }
