@@ -3,9 +3,11 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
+	"github.com/handoffdb/handoffdb/internal/partition/replication"
 )
 
 // initialTerm is the term of a partition that has never had a leader.
@@ -25,13 +27,26 @@ func (l *leader) recordTakeover(hasHandoff bool) {
 	}
 }
 
+// acknowledgementTimeout is how long a follower may acknowledge none of the entries that it lacks, before
+// the status counts it as absent.
+const acknowledgementTimeout = 3 * time.Second
+
+// canAcknowledgeNextEntry reports whether a new entry would get the acknowledgement of f without a recovery or a catch-up.
+// A recovery that began before this term sends the leader no probe, but has acknowledged nothing in the term.
+func (l *leader) canAcknowledgeNextEntry(f *replication.Follower) bool {
+	log := l.replica.log
+	isCatchingUp := f.GetMatchIndex() < log.Commit && f.IsFarBehind(log)
+	isStalled := f.GetStalledTickCount() > int(acknowledgementTimeout/tickInterval)
+	return !f.IsRecovering() && !isCatchingUp && !isStalled
+}
+
 // describeCommitBlocker returns why no entry can commit, or "". A stalled or recovering voter still
 // answers pings, but acknowledges nothing.
 func (l *leader) describeCommitBlocker() string {
 	replicaIDs := l.replica.descriptor.ListReplicas()
 	absentIDs := slices.DeleteFunc(slices.Clone(replicaIDs), func(id uint64) bool {
 		dropsEntries := l.worker.view[id].IsDiskExhausted() && !l.replica.descriptor.HasVoter(id)
-		return l.worker.view[id].IsHealthy() && !dropsEntries && id != l.excludedID && (id == l.worker.nodeID || !l.getFollower(id).IsRecovering())
+		return l.worker.view[id].IsHealthy() && !dropsEntries && id != l.excludedID && (id == l.worker.nodeID || l.canAcknowledgeNextEntry(l.getFollower(id)))
 	})
 	if l.replica.descriptor.CanAcknowledge(func(id uint64) bool { return !slices.Contains(absentIDs, id) }) {
 		return ""

@@ -41,6 +41,8 @@ type Follower struct {
 	overdueTime   time.Duration
 	// quietTickCount counts the ticks since the follower's log last advanced.
 	quietTickCount int
+	// stalledTickCount counts those of them in which it lacked entries.
+	stalledTickCount int
 	// needsHeartbeat is set until the follower answers a heartbeat.
 	needsHeartbeat bool
 	// isRecovering is set from a recovery probe until the next answer. The follower acknowledges nothing meanwhile.
@@ -160,7 +162,7 @@ func (f *Follower) handleAcknowledgement(index uint64, now time.Duration) {
 				f.dueApplyIndex = sent.dueApplyIndex
 			}
 		}
-		f.matchIndex, f.quietTickCount = index, 0
+		f.matchIndex, f.quietTickCount, f.stalledTickCount = index, 0, 0
 	}
 	if index >= f.nextIndex-1 {
 		if f.isProbing {
@@ -200,6 +202,9 @@ func (f *Follower) Tick(log LogBounds) (isBusy bool) {
 	if f.source.GetSendPolicy(f.NodeID) == PolicyUnreachable {
 		f.needsHeartbeat = false
 		return false
+	}
+	if f.matchIndex < log.LastIndex {
+		f.stalledTickCount++
 	}
 	if f.quietTickCount++; len(f.inFlight) > 0 && log.Now-f.inFlight[0].sendTime >= creditTimeout {
 		f.RestartProbing()

@@ -20,6 +20,9 @@ func (f *Follower) GetQuietTickCount() int { return f.quietTickCount }
 // ResetQuietTickCount restarts that count, before an idle follower is sent entries.
 func (f *Follower) ResetQuietTickCount() { f.quietTickCount = 0 }
 
+// GetStalledTickCount returns the number of ticks in which the follower has lacked entries, since its log last advanced.
+func (f *Follower) GetStalledTickCount() int { return f.stalledTickCount }
+
 // HasLostData reports whether the follower may lack entries that it has acknowledged.
 func (f *Follower) HasLostData() bool { return f.hasLostData }
 
