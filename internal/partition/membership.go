@@ -44,7 +44,7 @@ func (l *leader) collectProgress() membership.Progress {
 	l.visitFollowers(func(f *replication.Follower) {
 		w.followerBuffer = append(w.followerBuffer, membership.FollowerProgress{
 			NodeID: f.NodeID, AppliedIndex: f.GetAppliedIndex(), HasResponded: f.GetResponseCount() > 0, HasLostData: f.HasLostData(),
-			HasCaughtUp: f.HasCaughtUp(r.log), IsFarBehind: f.IsFarBehind(r.log),
+			HasCaughtUp: f.HasCaughtUp(r.log), IsFarBehind: f.IsFarBehind(r.log), MayBeRecovering: f.IsRecovering() || f.GetResponseCount() == 0,
 		})
 	})
 	return membership.Progress{

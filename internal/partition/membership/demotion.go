@@ -31,7 +31,10 @@ func (p *planner) isDemotable(voterID uint64) bool {
 		return false
 	}
 	// The remaining quorum must not wait for a lagging voter, since this one no longer counts even if it returns.
-	isCurrent := func(id uint64) bool { return p.view[id].IsHealthy() && !slices.Contains(p.progress.LaggingIDs, id) }
+	// Nor for a recovering one: the entry would stay in the log, and might commit after other voters have failed.
+	isCurrent := func(id uint64) bool {
+		return p.view[id].IsHealthy() && !slices.Contains(p.progress.LaggingIDs, id) && (id == p.progress.LeaderID || !p.getFollower(id).MayBeRecovering)
+	}
 	return p.partition.HasMajorityAfterRemoval(voterID, isCurrent)
 }
 

@@ -43,6 +43,8 @@ type Progress struct {
 type FollowerProgress struct {
 	NodeID, AppliedIndex      uint64
 	HasResponded, HasLostData bool
+	// MayBeRecovering is set until the follower's first answer in the term, and after its restart.
+	MayBeRecovering bool
 	// HasCaughtUp is set if the follower keeps up with the log, and IsFarBehind if it lacks
 	// megabytes of it. One that has just stopped answering has neither.
 	HasCaughtUp, IsFarBehind bool

@@ -124,3 +124,26 @@ func TestSourceOfUnsafeRecoveryCountsInQuorumOfOtherLeader(t *testing.T) {
 		s.RequireWritable(sim.FirstKey)
 	})
 }
+
+// A demotion of node 2 cannot commit while node 3 recovers. If it did so later, node 5 would wait for the dead node 4.
+func TestFourOfFiveServeAfterFailuresBesideRecoveringVoter(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewFiveVoterConfig(), func(s *sim.Script) {
+		s.PutValue(sim.FirstKey, "paid")
+		s.GetMachine(2).CrashProcess(sim.CrashKill)
+		s.GetMachine(5).CrashProcess(sim.CrashKill)
+		s.SleepFor(time.Second)
+		s.GetMachine(3).RestartFrom(s.CopyDisk(3))
+		s.SleepFor(sim.SettleDuration)
+		s.GetMachine(4).CrashProcess(sim.CrashKill)
+		delay := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+			return p.From == 5 && message.GetRecoveryProbe() != nil
+		})
+		s.GetMachine(2).StartProcess()
+		s.GetMachine(5).StartProcess()
+		s.SleepFor(sim.FailoverTimeout)
+		s.Network.RemoveFilter(delay)
+		s.RequireValue(s.Store, sim.FirstKey, "paid")
+		s.PutValue(sim.FirstKey, "paid again")
+	})
+}
