@@ -119,7 +119,7 @@ func (m *model) applyAction(action Action) {
 		partition.LeaderID = action.ToID
 	case ActionAddReplica:
 		partition := m.getPartition(action.PartitionID)
-		if len(partition.Voters) >= m.Policy.GetVoterCount() || partition.HasVoter(action.ToID) || !m.getNode(action.ToID).isEligible() {
+		if len(partition.Voters) >= m.Policy.GetVoterCount() || partition.HasVoter(action.ToID) || !m.getNode(action.ToID).isEligible() && !m.canUseDrainedNode(action) {
 			m.t.Fatalf("%+v adds a replica of %+v on %+v", action, partition, m.getNode(action.ToID))
 		}
 		partition.Descriptor = proto.CloneOf(partition.Descriptor)
@@ -147,9 +147,21 @@ func (m *model) acceptsReplicas(n Node) bool {
 	return n.isEligible()
 }
 
+// canUseDrainedNode reports whether action adds a missing replica or lowers the cost of the placement, on a drained node.
+func (m *model) canUseDrainedNode(action Action) bool {
+	p := newPlanner(m.State, m.settings)
+	part := p.partitions[slices.IndexFunc(p.partitions, func(part *partition) bool { return part.Id == action.PartitionID })]
+	to := p.nodes[action.ToID-1]
+	if !to.IsLive || !to.isActive() || !to.IsDraining || action.FromID == 0 {
+		return to.IsLive && to.isActive() && to.IsDraining
+	}
+	from := p.nodes[action.FromID-1]
+	return from.IsLive && from.isActive() && p.getCost(part, to, listOthers(part.replicas, from)) < p.getCost(part, from, part.replicas)
+}
+
 func (m *model) applyMove(action Action) {
 	partition := m.getPartition(action.PartitionID)
-	if !partition.HasVoter(action.FromID) || partition.HasVoter(action.ToID) || !m.acceptsReplicas(*m.getNode(action.ToID)) {
+	if !partition.HasVoter(action.FromID) || partition.HasVoter(action.ToID) || !m.acceptsReplicas(*m.getNode(action.ToID)) && !m.canUseDrainedNode(action) {
 		m.t.Fatalf("%+v moves a replica of %+v to %+v", action, partition, m.getNode(action.ToID))
 	}
 	if action.IsBalancing && partition.IsPinned && partition.LeaderID == action.FromID {
