@@ -36,9 +36,23 @@ func (o *Overview) CheckCaughtUp() error {
 		}
 	}
 	if index := slices.IndexFunc(o.Violations, func(v ViolationSummary) bool { return v.Kind != topology.ViolationLeaderRegion }); index >= 0 {
-		return errors.New(o.Violations[index].Message)
+		return errors.New(o.Violations[index].Message + o.describeDrains())
 	}
 	return nil
+}
+
+// describeDrains names the drained nodes, to which the controller gives no majority of a partition, or returns "".
+func (o *Overview) describeDrains() string {
+	var drainedIDs []uint64
+	for _, node := range o.Nodes {
+		if node.Status.GetDraining() {
+			drainedIDs = append(drainedIDs, node.ID)
+		}
+	}
+	if len(drainedIDs) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; that may wait for the undrain of nodes %v", drainedIDs)
 }
 
 // WaitUntilCaughtUp returns once Overview.CheckCaughtUp succeeds, and passes each of its errors to report.

@@ -39,9 +39,11 @@ type planner struct {
 	state State
 	nodes []*node
 	// eligible holds the nodes that may receive replicas.
-	eligible   []*node
-	partitions []*partition
-	topology   topology.Topology
+	eligible []*node
+	// eligibleOrDrained also holds those that receive only the replicas that the policy needs there.
+	eligibleOrDrained []*node
+	partitions        []*partition
+	topology          topology.Topology
 	// margins are those before the actions.
 	margins fillMargins
 
@@ -151,6 +153,9 @@ func (p *planner) addNodes() map[uint64]*node {
 		member.IsDraining = member.IsDraining && !drains.IsFullyAffected(member.Zone)
 		if n.acceptsReplicas = member.isEligible(); n.acceptsReplicas {
 			p.eligible = append(p.eligible, n)
+		}
+		if member.IsDraining = false; member.isEligible() {
+			p.eligibleOrDrained = append(p.eligibleOrDrained, n)
 		}
 	}
 	return nodesByID

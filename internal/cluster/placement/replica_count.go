@@ -26,18 +26,16 @@ func getPartnerID(nodes []*node) uint64 {
 }
 
 // planGrowth adds replicas after a founding with too few nodes, or a change of the policy. It waits
-// for enough nodes for all of them, since two voters stop when either fails. It uses a drained node if
-// it would otherwise wait for that one, whose undrain may in turn wait for the growth.
+// for enough nodes for all of them, since two voters stop when either fails.
 func (p *planner) planGrowth() {
 	hasFailed := map[copysetKey]bool{}
-	withDrained := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.IsLive || !n.isActive() || n.IsStalled })
 	for _, part := range p.partitions {
 		if len(part.replicas) >= part.voterCount || !p.hasCapacity(ActionAddReplica) || hasFailed[part.getCopysetKey()] || !part.isSettled() || !p.canSend(part) {
 			continue
 		}
 		key, added := part.getCopysetKey(), p.selectAddedNodes(p.eligible, part)
 		if added == nil {
-			added = p.selectAddedNodes(withDrained, part)
+			added = p.selectAddedNodes(p.eligibleOrDrained, part)
 		}
 		if added != nil && !slices.ContainsFunc(added, p.isBusy) {
 			p.addAction(Action{Kind: ActionAddReplica, PartitionID: part.Id, ToID: added[0].ID, PartnerID: getPartnerID(added)})
@@ -49,36 +47,22 @@ func (p *planner) planGrowth() {
 	}
 }
 
-// selectAddedNodes returns those of nodes that get the next replicas, or nil to wait. A drained node may
-// stop at any time, so it is selected only while the drained ones stay a minority of the policy's count.
+// selectAddedNodes returns those of nodes that get the next replicas, or nil to wait.
 func (p *planner) selectAddedNodes(nodes []*node, part *partition) []*node {
 	spares := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return part.HasReplica(n.ID) })
-	maxDrainedCount := part.voterCount / 2
-	unusableCount := max(countDrainedNodes(spares)-max(maxDrainedCount-countDrainedNodes(part.replicas), 0), 0)
+	unusableCount := max(countDrainedNodes(spares)-max(part.getDrainAllowance(part.replicas), 0), 0)
 	if len(part.replicas)+len(spares)-unusableCount < part.voterCount {
 		return nil
 	}
 	replicas := slices.Clone(part.replicas)
 	for range p.countChangedReplicas(part) {
-		if countDrainedNodes(replicas) >= maxDrainedCount {
-			spares = slices.DeleteFunc(spares, func(n *node) bool { return n.IsDraining })
-		}
-		to := p.selectDestination(spares, part, replicas)
+		to := p.selectDestination(part.listAllowedNodes(spares, replicas), part, replicas)
 		if to == nil || p.awaitsBetterNode(part, to, replicas) {
 			return nil
 		}
 		replicas = append(replicas, to)
 	}
 	return replicas[len(part.replicas):]
-}
-
-func countDrainedNodes(nodes []*node) (count int) {
-	for _, n := range nodes {
-		if n.IsDraining {
-			count++
-		}
-	}
-	return count
 }
 
 // awaitsBetterNode reports whether a node that is only restarting, drained or stalled obeys the policy beside
@@ -90,15 +74,18 @@ func (p *planner) awaitsBetterNode(part *partition, to *node, others []*node) bo
 	})
 }
 
-// planShrinkage removes replicas above the policy's count, if all others have caught up. A drained
-// node may stop at any time, so a removal waits if the undrained ones would be no majority afterwards.
+// planShrinkage removes replicas above the policy's count, if all others have caught up, and obey getDrainAllowance.
 func (p *planner) planShrinkage() {
 	for _, part := range p.partitions {
 		if !part.hasSurplus() || !part.isSettled() || !p.hasCapacity(ActionRemoveReplica) {
 			continue
 		}
 		removed, remaining := p.selectRemovedNodes(part, p.selectSurplusReplica(part, part.replicas))
-		if 2*countDrainedNodes(remaining) < len(remaining) {
+		if part.getDrainAllowance(remaining) < 0 && len(remaining) > part.voterCount {
+			// The second of two separate removals may be that of a drained node.
+			removed, remaining = p.selectRemovedNodes(part, p.selectSurplusReplica(part, remaining))
+		}
+		if part.getDrainAllowance(remaining) >= 0 {
 			p.addRemoval(part, removed[0])
 		}
 	}

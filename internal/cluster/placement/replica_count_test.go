@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/cluster/topology"
 )
 
 // newReplicaCountModel returns five nodes, and only partition 1 on voterIDs.
@@ -59,4 +61,36 @@ func TestGrowthKeepsMajorityOnUndrainedNodes(t *testing.T) {
 	require.Empty(t, m.listPlannedActions(ActionAddReplica))
 	m.addNode("")
 	require.Len(t, m.listPlannedActions(ActionAddReplica), 1)
+}
+
+// "node wait" precedes the undrain of a zone, and ends only once the partitions follow the policy.
+func TestPolicyIsReachedWhileOneZoneIsDrained(t *testing.T) {
+	zones := []string{"a/1", "a/2", "b/1", "b/2", "c/1"}
+	rapid.Check(t, func(t *rapid.T) {
+		m := newModel(t, rapid.IntRange(5, 8).Draw(t, "node count"), 0, rapid.IntRange(1, 6).Draw(t, "partition count"))
+		drainedZone, replicaCounts := rapid.SampledFrom(zones).Draw(t, "drained zone"), rapid.SampledFrom([]uint32{3, 5})
+		m.Policy, m.allowsSharedZones = &api.ClusterPolicy{ReplicaCount: replicaCounts.Draw(t, "initial replica count")}, true
+		m.runUntilStable()
+		for index := range m.Nodes {
+			// The first three nodes are in three regions.
+			if m.Nodes[index].Zone = zones[2*index%len(zones)]; index >= api.ReplicaCount {
+				m.Nodes[index].Zone = rapid.SampledFrom(zones).Draw(t, "zone")
+			}
+			if m.Nodes[index].Zone == drainedZone {
+				m.drainNode(m.Nodes[index].ID)
+			}
+		}
+		if p := newPlanner(m.State, m.settings); slices.ContainsFunc(p.partitions, func(part *partition) bool { return part.getDrainAllowance(part.replicas) < 0 }) {
+			t.Skip("the nodes would have refused the drain")
+		}
+		m.Policy = &api.ClusterPolicy{ReplicaCount: replicaCounts.Draw(t, "replica count")}
+		m.runUntilStable()
+		var members []*api.NodeInfo
+		for _, n := range m.Nodes {
+			members = append(members, &api.NodeInfo{Id: n.ID, Zone: n.Zone})
+		}
+		for _, partition := range m.Partitions {
+			require.Empty(t, topology.NewChecker(members, m.Policy, m.FormatVersion).CheckPartition(partition.Descriptor), "voters %v", partition.Voters)
+		}
+	})
 }

@@ -173,6 +173,9 @@ func (p *planner) planMove(part *partition, from *node, maxCost int) {
 	}
 	others := listOthers(part.replicas, from)
 	to := p.selectDestination(p.eligible, part, others)
+	if isRepair := maxCost < p.getCost(part, from, others); isRepair && (to == nil || p.getCost(part, to, others) > maxCost) {
+		to = p.selectDestination(part.listAllowedNodes(p.eligibleOrDrained, others), part, others)
+	}
 	// Redundancy is worth a few more peers. A new, empty node would otherwise receive all copies.
 	if to != nil && p.isBusy(to) && part.isLost(from) {
 		to = p.selectIdleDestination(to, part, others)
