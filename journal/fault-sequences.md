@@ -6,13 +6,41 @@ Demotion, recovery and receipts were each tested alone, and the random faults en
 
 ## The check
 
-`TestFaultSequenceSeeds` runs every sequence of three kills, stops, restarts and returns on one partition's replicas, with gaps of 1, 5 and 7 s around the dead timeout. It has three and five
-replicas, stop receipts and the clock clamp. Later seeds are the longer sequences. At the end, a minority must acknowledge nothing, and a majority must serve, with this exception:
+`TestFaultSequenceSeeds` has three and five replicas, stop receipts and the clock clamp, in these layouts. Later seeds are longer sequences, in a random order.
+
+| Layout | Events | Gaps | By default |
+|---|---|---|---|
+| Five nodes without zones | Kill, stop, restart, return | 1, 5 and 7 s | All 288 sequences of three |
+| Six nodes in three zones | Kill, stop, restart, loss and stop of a zone, move, change of the replica count | The same, and 0. After a change, 0 ends at one of its log entries | All 133 of two |
+| Six nodes in five zones of three regions | The same, and the loss of a region | The same | All 184 of two |
+
+After the sequence, the absent nodes return, those of one event at a time. In each of these states, for two user partitions and the metadata partition:
+
+- One event, beside any changes, stops nothing.
+- A minority acknowledges nothing.
+- A partition whose write fails is not listed as `serving`.
+- A majority serves, or the case is one of those below. During a change, that is a majority of its start and of its end.
+
+## The exceptions
+
+Each has a predicate in `documented_outages_test.go`, and a quotation that `docs/failures.md` must contain.
 
 | Outage | Why it remains |
 |---|---|
-| A voter of four or fewer is dead, or two of five are, and an event came within the dead timeout of another or after the loss of the majority | A restarted replica cannot prove its disk current without them, and a learner cannot know that it has every commit |
+| `restart`: a recovery waits for a voter that has failed within the dead timeout of another event. That is two voters of five | The restarted disk may be old. A commit may then be only on the failed voter, which is not yet demoted. One stop of a node or zone beside one crash is no exception with three replicas, since a receipt covers it |
+| `undemoted`: the same, for a voter that has failed while the others were no majority | The same. Nobody could commit its demotion |
+| `demoted`: the running voters are no quorum, and one has failed before a demoted replica could vote again | A learner cannot know that it, or a running voter, has every commit. With five replicas too: the last two voters may have promoted a learner and committed with it |
+| `receipt`: a restart beside a stopped voter, while the metadata partition is unavailable | The receipt is stored there, and may have been consumed |
+| `changed`: the same, beside an uncommitted move or change of the count | A receipt holds for one descriptor. The restarted replica cannot tell whether the change has committed, and has demoted the stopped voter |
 
-Of 288 sequences each, 20 with three replicas and 15 with five end in that outage. 1,440 sequences of four events each found no other.
+## What it has found
 
-It has no zones, moves or changes of the replica count, which the scripted tests lose a zone in at each step. It does not check the metadata partition.
+- A partition that could not commit was [listed as serving](bugs/partition-without-acknowledgements-is-listed-as-serving.md).
+- Among 4,800 sequences of three events in zones, one [blocked four of five replicas](bugs/late-demotion-blocks-four-of-five.md).
+- The manual lacked `undemoted`. The first version of the check accepted any dead voter after any short gap, and returned all nodes at once.
+
+**Wrong guess.** Three of a move's six replicas acknowledged a write, which is a majority of neither its start nor its end. They are three copies, since the source and the destination both count.
+
+## Limits
+
+It has no cut links, old disks or splits, which the random seeds have. It runs at the newest format version, so no change of the count has four voters.
