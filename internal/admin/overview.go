@@ -52,6 +52,7 @@ func (a *Admin) GetOverview(ctx context.Context, query *api.GetNodeStatus) (*Ove
 	if a.addUnreportedPartitions(ctx, s); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	s.completeRemedies(leaders)
 	return s.buildOverview(nodes, leaders), nil
 }
 

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/handoffdb/handoffdb/api"
 )
@@ -37,15 +35,8 @@ func (m *Machine) DescribeRemedy(nodeIDs []uint64) string {
 	if len(awaitedIDs) == 0 {
 		return ""
 	}
-	subject, deadIDs := "they", listDead(slices.Concat(nodeIDs, m.getNewestDescriptor().ListReplicas()))
-	if len(deadIDs) > len(awaitedIDs) {
-		subject = fmt.Sprint("nodes ", deadIDs)
-	}
-	var arguments []string
-	for _, id := range deadIDs {
-		arguments = append(arguments, strconv.FormatUint(id, 10))
-	}
-	return fmt.Sprintf(": if %s will never return, run \"handoffdb partition recover --lost-nodes %s\"", subject, strings.Join(arguments, ","))
+	deadIDs := listDead(slices.Concat(nodeIDs, m.getNewestDescriptor().ListReplicas()))
+	return api.FormatRecoveryRemedy(deadIDs, len(deadIDs) == len(awaitedIDs))
 }
 
 // DescribeCatchUp names the command if the floor may be on dead nodes only.
