@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
@@ -29,8 +30,8 @@ func TestKnownIssueVoterFailureBeforePromotionStopsPartition(t *testing.T) {
 	})
 }
 
-// Expected to fail: the command that the status of partition 1 suggests must be accepted.
-func TestKnownIssueSuggestedRecoveryIsRefusedDuringSecondOutage(t *testing.T) {
+// Nodes 1 and 6 share no user partition.
+func TestSuggestedRecoveryIsAcceptedDuringSecondOutage(t *testing.T) {
 	t.Parallel()
 	sim.RunDisjointScript(t, func(s *sim.Script) {
 		for _, m := range s.Machines {
@@ -40,10 +41,13 @@ func TestKnownIssueSuggestedRecoveryIsRefusedDuringSecondOutage(t *testing.T) {
 			s.GetMachine(nodeID).StartProcess()
 		}
 		s.SleepFor(demotionWaitDuration)
-		detail := s.GetReplicaStatus(1, 2).GetDetail()
-		s.Require(strings.Contains(detail, "--lost-nodes 1") && !strings.Contains(detail, "1,6"), "the status is %q, expected it to name only node 1", detail)
-		_, err := unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{1})
-		s.ExpectKnownIssue(err != nil && strings.Contains(err.Error(), "node 6 does not answer"), err)
+		overview, err := s.Admin.GetOverview(s.NewContext(), &api.GetNodeStatus{})
+		s.RequireSuccess("get the overview", err)
+		for _, detail := range []string{overview.Nodes[1].Detail, overview.Partitions[0].Detail, overview.Partitions[1].Detail} {
+			s.Require(strings.Contains(detail, `--lost-nodes 1,6"`) && !strings.Contains(detail, `--lost-nodes 1"`), "the detail is %q, expected it to name nodes 1 and 6", detail)
+		}
+		_, err = unsaferecovery.NewRunner(s.Admin).PlanRecovery(s.NewContext(), []uint64{1, 6})
+		s.RequireSuccess("plan the suggested recovery", err)
 		s.GetMachine(1).StartProcess()
 		s.GetMachine(6).StartProcess()
 	})
