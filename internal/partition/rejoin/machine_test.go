@@ -36,6 +36,7 @@ func (r *testReplica) GetDescriptor() *api.Descriptor         { return r.state.P
 func (r *testReplica) GetAppliedState() *logpb.PartitionState { return r.state }
 func (r *testReplica) ListLaggingVoters() []uint64            { return nil }
 func (r *testReplica) RequestTicks()                          {}
+func (r *testReplica) HandlePeerRecovery(uint64)              {}
 func (r *testReplica) JoinGroup([]consensus.Message)          { r.group.Start() }
 
 func (r *testReplica) handleMessage(fromNodeID uint64, message *peerpb.PeerMessage) {
