@@ -39,6 +39,7 @@ type replica struct {
 	lagging  membership.LaggingVoters
 	// recoveryCounts is used only with five replicas.
 	recoveryCounts recoveryCountState
+	peerRecoveries peerRecoveries
 	// receiveLag is that of a follower.
 	receiveLag receiveLag
 

@@ -15,6 +15,8 @@ type Replica interface {
 	service.PartitionCaller
 	service.ClusterView
 	LoadView
+	// GetPeerRecovery returns the zero value if no other replica has restarted during this process.
+	GetPeerRecovery() service.PeerRecovery
 }
 
 // LoadView reports the shortages for which a Manager refuses or delays requests.

@@ -27,6 +27,16 @@ The log task then discards its unwritten changes and ends. The coordinator runs 
 
 **Cost.** One entry per failover of a partition with a feed, and up to 32 gaps in its state, of which the oldest absorbs the next. A log task that meets a gap waits for a check that needs all partitions. The payment path is unchanged.
 
-**Not covered.** Gaps need format version 5. While a partition's clock is ahead of the wall time, both histories use the same timestamps, so there is no gap (`TestKnownIssueRollbackHasNoGapWhileTimestampsAreAhead`). A reader before the gap is not stopped if the new leader was cut off, and kept running, while the other replicas were rolled back.
+**Not covered.** Gaps need format version 5. While a partition's clock is ahead of the wall time, both histories use the same timestamps, so there is no gap (`TestKnownIssueRollbackHasNoGapWhileTimestampsAreAhead`). [A later fix](surviving-replica-hides-rollback-from-archive.md) covers a replica that keeps running, and replaces the table of positions above.
+
+No fix is possible before version 5. The voters of the partition and the coordinator may then all run the release, which logs no gap and runs no check. An upgraded coordinator gets the same pages from such a leader after a rollback as after a restart. Comparing all digests instead is the failed attempt above. The mixture ends with the next base copy.
+
+Three designs for timestamps that are ahead were worked out and rejected, without being built:
+
+| Option | Why not |
+|---|---|
+| The gap ends above the cluster's `wallclock.Peak` | The clock must pass the end of a gap, so a restart would date all commits at the highest time that the clocks have ever shown. Each gap must also raise the peak, which then never returns to the wall time |
+| The gap has no end, and does not advance the clock | Each new coordinator would compare from its start again, until that expires and counts as a loss. Every new piece would lie inside it |
+| The reader sends the wall time at which it read its position | The clocks are set back in just this case, so that time can follow the gap's |
 
 **Tests.** `TestArchiveHasOneHistoryAfterRollbackOfOnePartition` in `e2e` had expected the mixed rows before the fix. Two variants roll back to the previous generation, and to different instants; all three fail without the gaps. `TestRestartsUnderLoadStartNoBaseCopy` guards against false alarms. `TestClockGapSeeds` checks both positions after further leader changes, and has three planted bugs. The new copy of a shard has no test.

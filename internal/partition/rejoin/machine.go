@@ -59,6 +59,8 @@ type Target interface {
 	RequestTicks()
 	// JoinGroup starts the consensus.Group, and then sends announcements.
 	JoinGroup(announcements []consensus.Message)
+	// HandlePeerRecovery precedes the first Raft message of another replica after its restart.
+	HandlePeerRecovery(nodeID uint64)
 }
 
 // Machine decides when one replica may join its group, and for which logs it may then vote.

@@ -46,6 +46,9 @@ func (m *Machine) RaiseProgress(nodeID, heldIndex, recoveryCount uint64) {
 		m.log.ScheduleRecord(progressSaveTicks)
 		m.target.RequestTicks()
 	}
+	if isNewRecovery && nodeID != m.service.NodeID {
+		m.target.HandlePeerRecovery(nodeID)
+	}
 	if isNewRecovery && nodeID != m.service.NodeID && !m.group.IsStarted() && m.recovery.syncedCount != 0 {
 		m.SendProbe(nodeID)
 	}

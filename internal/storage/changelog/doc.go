@@ -31,6 +31,7 @@
 //
 // # Rollbacks
 //
-// Replicas cannot tell copies of their volumes from a restart. Each new leader therefore records the timestamps that
-// it skips, as an api.ClockGap. A reader that has received a commit in a gap has read a lost history.
+// Replicas cannot tell copies of their volumes from a restart. After a replica's restart, a leader therefore records
+// the timestamps that it skips, as an api.ClockGap. A reader that has received a commit in a gap may have read
+// a lost history.
 package changelog

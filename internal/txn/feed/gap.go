@@ -1,30 +1,39 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
 	"github.com/handoffdb/handoffdb/internal/storage"
+	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // maxClockLead is how far a partition's clock is usually ahead of a node's clamped time, at most.
 const maxClockLead = time.Second
 
-// getProcessStartBound returns a timestamp above all that preceded this process, and so above any copy of its volume.
-func (s *Service) getProcessStartBound() int64 {
-	return s.leader.GetClampedTime() - int64(s.leader.Loop.Now()-maxClockLead)
+// RecordGapAtStart must precede all other proposals of the leadership. A rollback restarts a majority, so a
+// leader needs no gap unless it, or another replica, has restarted since the partition's last timestamp.
+func (s *Service) RecordGapAtStart(recovery service.PeerRecovery) {
+	// Without a recovery, its Time is the start of this process.
+	restartTime := s.leader.GetClampedTime() - int64(s.leader.Loop.Now()-recovery.Time)
+	if clock := s.leader.Partition.State.Clock; clock < restartTime+int64(maxClockLead) {
+		s.proposeGap(min(clock, cmp.Or(recovery.LeaderClock, clock)))
+	}
 }
 
-// RecordClockGap must precede all other proposals of the leadership. A planned switch has no gap, unless its
-// handoff may come from a copy of the volume.
-func (s *Service) RecordClockGap(hasHandoff bool) {
-	if !s.leader.Partition.Changes.IsEnabled() || !s.Cluster.IsActive(format.ClockGaps) {
-		return
+// RecordGap logs the timestamps that have passed since the last applied entry.
+func (s *Service) RecordGap() {
+	if !s.leader.IsFrozen() {
+		s.proposeGap(s.leader.Partition.State.Clock)
 	}
-	gap := &api.ClockGap{Start: s.leader.Partition.State.Clock, End: s.leader.GetClampedTime()}
-	if gap.Start < gap.End && (!hasHandoff || gap.Start < s.getProcessStartBound()) {
+}
+
+func (s *Service) proposeGap(start int64) {
+	gap := &api.ClockGap{Start: start, End: s.leader.GetClampedTime()}
+	if gap.Start < gap.End && s.leader.Partition.Changes.IsEnabled() && s.Cluster.IsActive(format.ClockGaps) {
 		s.leader.Propose(&logpb.Command{Body: &logpb.Command_ClockGap{ClockGap: gap}}, func(storage.Effects) {})
 	}
 }

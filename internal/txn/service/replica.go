@@ -1,6 +1,8 @@
 package service
 
 import (
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -36,6 +38,15 @@ type PartitionCaller interface {
 	// CallPartitionVia is CallPartition through nodeID only, unless that is 0. answered also
 	// gets the node that delivered the response.
 	CallPartitionVia(partitionID, nodeID uint64, request *api.Request, answered func(response *api.Response, nodeID uint64))
+}
+
+// PeerRecovery is the latest restart of another replica of the partition, whose disk may be an old copy.
+type PeerRecovery struct {
+	// Time is when the local replica learned of it, on the clock of its loop.
+	Time time.Duration
+	// LeaderClock is the applied clock at Time if the local replica has succeeded itself as the leader, or 0.
+	// The entries that it had proposed without a quorum have advanced the clock since.
+	LeaderClock int64
 }
 
 // ClusterView is what the node's directory holds, which may be outdated.

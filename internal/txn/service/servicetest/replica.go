@@ -102,6 +102,8 @@ func (r *Replica) ExpediteProposals()                         { r.ExpediteCount+
 func (r *Replica) IsKnownPartition(partitionID uint64) bool { return partitionID <= r.LastPartitionID }
 func (r *Replica) ListRoutes(_, _ []byte) []*api.Route      { return r.Routes }
 
+func (r *Replica) GetPeerRecovery() service.PeerRecovery { return service.PeerRecovery{} }
+
 func (r *Replica) IsActive(feature format.Feature) bool {
 	return format.IsActive(feature, r.FormatVersion)
 }
