@@ -18,8 +18,8 @@ func TestClockGapSeeds(t *testing.T) {
 
 var plantedClockGapBugs = []plantedBug{
 	{"a gap that is not recorded", "storage/apply.go", []replacement{{"p.Changes.AddGap(body.ClockGap)", ""}}},
-	{"a gap that a lagging reader crosses", "storage/changelog/gaps.go", []replacement{{"max(position-1, restartTime)", "position-1"}}},
-	{"only the latest gap", "storage/changelog/gaps.go", []replacement{{"append(state.Gaps, ", "append(state.Gaps[:0], "}}},
+	{"a gap that a lagging reader crosses", "storage/changelog/gaps.go", []replacement{{"if position < gap.End {", "if position < gap.End && gap.Start < position-1 {"}}},
+	{"only the latest gap", "storage/changelog/gaps.go", []replacement{{"append(gaps, ", "append(gaps[:0], "}}},
 }
 
 // readGaps returns the gaps that precede the first event of partition 1 above timestamp, and the timestamp of that event.
