@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -29,8 +28,8 @@ func TestRenewedSnapshotOutlastsOutageOfOnePartition(t *testing.T) {
 	})
 }
 
-// Expected to fail: a renewed snapshot, as of an export or a backup, must outlast an outage of its own partitions.
-func TestKnownIssueLongOutageExpiresRenewedSnapshot(t *testing.T) {
+// An export or a backup has such a snapshot.
+func TestRenewedSnapshotOutlastsLongOutageOfItsPartitions(t *testing.T) {
 	t.Parallel()
 	const timeout, outageDuration = 5 * time.Minute, 320 * time.Second
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
@@ -44,8 +43,9 @@ func TestKnownIssueLongOutageExpiresRenewedSnapshot(t *testing.T) {
 			s.Schedule(outageDuration, m.Process.ResumeExecution)
 		}
 		s.SleepFor(outageDuration + 10*time.Second)
-		_, _, err = snapshot.Get(s.NewContext(), sim.FirstKey)
-		s.ExpectKnownIssue(errors.Is(err, client.ErrSnapshotExpired), err)
+		s.RequireValue(snapshot, sim.FirstKey, "old")
+		s.SleepFor(timeout)
+		s.RequireValue(snapshot, sim.FirstKey, "old")
 	})
 }
 
