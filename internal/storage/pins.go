@@ -17,6 +17,8 @@ const (
 	pinTimerCount       = 8
 	minPinTimerInterval = time.Second
 	maxPinTimerInterval = time.Minute
+	// maxPinTimerDelay is how late a serving leader logs a timer, at most.
+	maxPinTimerDelay = time.Second
 	// maxClosedSnapshotCount is the number of later fenced unpins by which a copy of a pin may be delayed.
 	maxClosedSnapshotCount = 128
 )
@@ -40,6 +42,14 @@ func (h *History) GetPinCheckTime(now time.Duration) time.Duration {
 		checkTime = min(checkTime, h.pinDeadlines[pin.Pin.SnapshotId], h.getPinTimerTime(pin))
 	}
 	return checkTime
+}
+
+// SkipPinOutage postpones the deadlines by the time for which their timers have been overdue. No leader has served
+// meanwhile, so no renewal could be logged either. Each logged timer still shortens a pin.
+func (h *History) SkipPinOutage(now time.Duration) {
+	for _, pin := range h.state.Pins {
+		h.pinDeadlines[pin.Pin.SnapshotId] += max(now-h.getPinTimerTime(pin)-maxPinTimerDelay, 0)
+	}
 }
 
 // ListDuePinTimers returns the content of the next logpb.PinTimers, or nil if none is due.

@@ -75,6 +75,7 @@ func (s *Service) StartCleanup() {
 		return
 	}
 	state, now := s.leader.Partition.State, s.leader.Loop.Now()
+	s.leader.Partition.History.SkipPinOutage(now)
 	expiredPin, sinceTick := s.leader.Partition.History.FindExpiredPin(now), now-s.leader.Partition.Outcomes.RetentionTickTime
 	switch {
 	case expiredPin != nil:
