@@ -24,7 +24,7 @@ func TestWriteRowsKeepsStartKeyForConcurrentReader(t *testing.T) {
 		}
 	})
 	for index := range 200 {
-		require.NoError(t, writeRows(getDataPath(directory, index), func(func(client.Row, error) bool) {}, &m.Files[1], progress))
+		require.NoError(t, writeRows(t.Context(), getDataPath(directory, index), func(func(client.Row, error) bool) {}, &m.Files[1], progress))
 	}
 	isDone.Store(true)
 	reader.Wait()

@@ -20,7 +20,7 @@ func createArchive(t *testing.T) *Archive {
 
 // writeLogObject writes one record for each timestamp of span.
 func writeLogObject(t *testing.T, a *Archive, span *api.LogSpan) {
-	writer, err := a.NewWriter()
+	writer, err := a.NewWriter(t.Context(), "")
 	require.NoError(t, err)
 	defer writer.Close()
 	for timestamp := span.After + 1; timestamp <= span.Until; timestamp++ {
