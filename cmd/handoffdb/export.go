@@ -19,6 +19,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/bulk"
 	"github.com/handoffdb/handoffdb/internal/admin/bulk/rowfile"
 	"github.com/handoffdb/handoffdb/internal/util/atomicfile"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 // exportJob is one run of "export".
@@ -84,7 +85,7 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 			}
 			return database.Scan(ctx, part.Start, part.End)
 		})
-		return writeOutput(path, func(file *os.File) error { return j.writeRows(file, rows) })
+		return writeOutput(ctx, path, func(file *os.File) error { return j.writeRows(interruptible.NewFile(ctx, file), rows) })
 	})
 	if err != nil || path == standardStreamPath {
 		return err
@@ -125,7 +126,7 @@ func namesDescriptor(path string) bool {
 }
 
 // writeOutput replaces a regular file atomically, also through a symbolic link, and streams to anything else.
-func writeOutput(path string, writeContent func(*os.File) error) error {
+func writeOutput(ctx context.Context, path string, writeContent func(*os.File) error) error {
 	if path == standardStreamPath {
 		return writeContent(os.Stdout)
 	}
@@ -137,7 +138,7 @@ func writeOutput(path string, writeContent func(*os.File) error) error {
 			return atomicfile.WriteWith(path, 0o600, writeContent)
 		}
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	file, err := interruptible.OpenFile(ctx, path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/bulk"
 	"github.com/handoffdb/handoffdb/internal/admin/bulk/rowfile"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 // standardStreamPath names standard input or output.
@@ -71,7 +72,7 @@ func (j *importJob) importFile(command *cobra.Command, path string) (err error) 
 	}
 	input := os.Stdin
 	if path != standardStreamPath {
-		if input, err = os.Open(path); err != nil {
+		if input, err = interruptible.OpenFile(command.Context(), path, os.O_RDONLY, 0); err != nil {
 			return err
 		}
 		defer input.Close()
@@ -83,7 +84,7 @@ func (j *importJob) importFile(command *cobra.Command, path string) (err error) 
 			return fmt.Errorf("%s: %w; nothing was imported", path, err)
 		}
 		j.loader.Database, j.loader.Router = database, cluster.GetRouter()
-		if err := j.loadFile(ctx, input); err != nil {
+		if err := j.loadFile(ctx, interruptible.NewFile(ctx, input)); err != nil {
 			return fmt.Errorf("%s: %w; %d rows were imported, and --from-line %d resumes", path, err, j.loader.RowCount.Load(), j.getResumeLine())
 		}
 		return nil

@@ -62,7 +62,7 @@ func writeBackup(ctx context.Context, database *client.Client, cluster *admin.Ad
 	}
 	err = options.processFiles(ctx, "copying", len(m.Files), options.Parallelism, func(ctx context.Context, index int) error {
 		rows := snapshot.Scan(ctx, m.Files[index].StartKey, m.getEndKey(index))
-		return writeRows(getDataPath(options.Directory, index), rows, &m.Files[index], options.Progress)
+		return writeRows(ctx, getDataPath(options.Directory, index), rows, &m.Files[index], options.Progress)
 	})
 	if m.ClusterIdentity = cluster.GetClusterIdentity(); err == nil && m.ClusterIdentity != "" {
 		m.StartTimeBound, m.SourceTags, err = cluster.GetTransactionOrigins(ctx)

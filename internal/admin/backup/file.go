@@ -13,6 +13,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 // A data file is a sequence of rows in key order. A row is the key's length and the
@@ -23,11 +24,12 @@ const bufferBytes = 256 << 10
 
 // writeRows durably creates the file at path, and fills in its description. It never writes the start key, which
 // the goroutine of the previous file reads.
-func writeRows(path string, rows iter.Seq2[client.Row, error], description *File, progress *Progress) (err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+func writeRows(ctx context.Context, path string, rows iter.Seq2[client.Row, error], description *File, progress *Progress) (err error) {
+	created, err := interruptible.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
+	file := interruptible.NewFile(ctx, created)
 	defer func() { err = errors.Join(err, file.Close()) }()
 	content, err := encodeRows(io.MultiWriter(file, progress), newRowReader(rows))
 	if err != nil {
@@ -77,22 +79,23 @@ func encodeRows(destination io.Writer, readRows rowReader) (description File, er
 // readRows passes each row of the file at path to visit, which may keep it. Only a
 // nil result shows that the rows were intact.
 func readRows(ctx context.Context, path string, description File, progress *Progress, visit func(client.Row) error) error {
-	file, err := os.Open(path)
+	opened, err := interruptible.OpenFile(ctx, path, os.O_RDONLY, 0)
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	} else if err != nil {
 		return err
 	}
+	file := interruptible.NewFile(ctx, opened)
 	defer file.Close()
 	digest := sha256.New()
 	input := bufio.NewReaderSize(io.TeeReader(file, io.MultiWriter(digest, progress)), bufferBytes)
 	for index := range description.RowCount {
 		row, err := readRow(input)
-		if err != nil {
-			return fmt.Errorf("%w: %s: row %d: %w", ErrDamaged, path, index, err)
-		}
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %s: row %d: %w", ErrDamaged, path, index, err)
 		}
 		if err := visit(row); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 const (
@@ -89,7 +90,7 @@ func (a *Archive) WriteGeneration(ctx context.Context, generation *api.ArchiveGe
 func (a *Archive) WriteManifest(ctx context.Context, shard uint32, base *api.BaseCopy) error {
 	if shard == 0 {
 		// They only take space, and the next base copy tries again.
-		_ = a.store.DeleteAbandonedUploads()
+		_ = interruptible.Run(ctx, a.store.DeleteAbandonedUploads)
 	}
 	name := fmt.Sprintf("%d-%s-%s", shard, formatNumber(GetBaseTimestamp(base)), rand.Text())
 	if err := a.writeReferences(ctx, name, base); err != nil {

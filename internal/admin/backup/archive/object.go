@@ -54,11 +54,8 @@ type Writer struct {
 	block      []byte
 }
 
-// NewWriter starts an object.
-func (a *Archive) NewWriter() (*Writer, error) { return a.NewNamedWriter(context.Background(), "") }
-
-// NewNamedWriter starts an object of any size, which Commit must get name for. It uploads in ctx while it is written.
-func (a *Archive) NewNamedWriter(ctx context.Context, name string) (*Writer, error) {
+// NewWriter starts an object, which is written in ctx. With the name that Commit will get, instead of "", it may have any size.
+func (a *Archive) NewWriter(ctx context.Context, name string) (*Writer, error) {
 	upload, err := a.store.StartUpload(ctx, name)
 	if err != nil {
 		return nil, err
@@ -123,7 +120,7 @@ func (w *Writer) Close() {
 }
 
 func (a *Archive) writeMessage(ctx context.Context, name string, message proto.Message) error {
-	w, err := a.NewWriter()
+	w, err := a.NewWriter(ctx, "")
 	if err != nil {
 		return err
 	}

@@ -118,7 +118,7 @@ func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.Arc
 		return nil, fmt.Errorf("snapshot at key %.64q has the timestamp %d, before the start of the log, %d", start, piece.Timestamp, task.Generation.StartTimestamp)
 	}
 	piece.ObjectName = archive.NewPieceName(task.Generation.Id, task.Shard, piece.Timestamp)
-	writer, err := c.Destination.NewNamedWriter(ctx, piece.ObjectName)
+	writer, err := c.Destination.NewWriter(ctx, piece.ObjectName)
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,7 @@ func hasCaughtUp(after, resolved, now int64) bool {
 
 // writeLogObject archives the changes above span.After, and sets span.Until.
 func writeLogObject(ctx context.Context, reader *feedclient.Reader, destination *archive.Archive, span *api.LogSpan) (*api.ShardProgress, error) {
-	writer, err := destination.NewWriter()
+	writer, err := destination.NewWriter(ctx, "")
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 const (
@@ -49,17 +50,18 @@ func (d directoryStore) DeleteAbandonedUploads() error {
 	return err
 }
 
-func (d directoryStore) StartUpload(context.Context, string) (Upload, error) {
-	file, err := os.CreateTemp(d.getPath(uploadDirectory), "")
-	return directoryUpload{file, d}, err
+func (d directoryStore) StartUpload(ctx context.Context, _ string) (Upload, error) {
+	file, err := interruptible.Call(ctx, func() (*os.File, error) { return os.CreateTemp(d.getPath(uploadDirectory), "") }, discardUpload)
+	return directoryUpload{interruptible.NewFile(ctx, file), ctx, file, d}, err
 }
 
-func (d directoryStore) Open(_ context.Context, name string) (io.ReadCloser, error) {
-	return os.Open(d.getPath(name))
+func (d directoryStore) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	file, err := interruptible.OpenFile(ctx, d.getPath(name), os.O_RDONLY, 0)
+	return interruptible.NewFile(ctx, file), err
 }
 
 func (d directoryStore) List(ctx context.Context, directory, _ string) (names []string, err error) {
-	entries, err := os.ReadDir(d.getPath(directory))
+	entries, err := interruptible.Call(ctx, func() ([]os.DirEntry, error) { return os.ReadDir(d.getPath(directory)) }, nil)
 	activity.RecordStep(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -72,29 +74,47 @@ func (d directoryStore) List(ctx context.Context, directory, _ string) (names []
 	}), err
 }
 
-func (d directoryStore) DeleteTree(_ context.Context, directory string) error {
-	return os.RemoveAll(d.getPath(directory))
+func (d directoryStore) DeleteTree(ctx context.Context, directory string) error {
+	return interruptible.Run(ctx, func() error {
+		err := filepath.WalkDir(d.getPath(directory), func(path string, entry fs.DirEntry, err error) error {
+			// RemoveAll reports the failures, but no progress.
+			if activity.RecordStep(ctx); err == nil && !entry.IsDir() {
+				_ = os.Remove(path)
+			}
+			return context.Cause(ctx)
+		})
+		if err != nil {
+			return err
+		}
+		return os.RemoveAll(d.getPath(directory))
+	})
 }
 
 type directoryUpload struct {
-	*os.File
+	io.Writer
+	ctx   context.Context
+	file  *os.File
 	store directoryStore
 }
 
-// Commit syncs all directories above the object, since another process may have just created one.
-func (u directoryUpload) Commit(_ context.Context, name string) error {
-	if err := errors.Join(u.Sync(), u.File.Close()); err != nil {
+func (u directoryUpload) Commit(ctx context.Context, name string) error {
+	return interruptible.Run(ctx, func() error { return u.renameDurably(name) })
+}
+
+// renameDurably syncs all directories above the object, since another process may have just created one.
+func (u directoryUpload) renameDurably(name string) error {
+	if err := errors.Join(u.file.Sync(), u.file.Close()); err != nil {
 		return err
 	}
 	// A write to an open file also succeeds after its directory is gone.
-	if _, err := os.Stat(u.Name()); err != nil {
+	if _, err := os.Stat(u.file.Name()); err != nil {
 		return err
 	}
 	path := u.store.getPath(name)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	err := os.Rename(u.Name(), path)
+	err := os.Rename(u.file.Name(), path)
 	for err == nil && name != "." {
 		name = filepath.Dir(name)
 		err = volume.SyncDirectory(volume.FileSystem, u.store.getPath(name))
@@ -103,6 +123,13 @@ func (u directoryUpload) Commit(_ context.Context, name string) error {
 }
 
 func (u directoryUpload) Close() {
+	_ = interruptible.Run(u.ctx, func() error {
+		discardUpload(u.file)
+		return nil
+	})
+}
+
+func discardUpload(file *os.File) {
 	// Both fail after a commit.
-	_, _ = u.File.Close(), os.Remove(u.Name())
+	_, _ = file.Close(), os.Remove(file.Name())
 }

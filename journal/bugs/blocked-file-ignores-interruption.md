@@ -1,0 +1,13 @@
+# A blocked file made commands ignore a signal, and kept canceled tasks alive
+
+**Found by** reading, for the rule that every long command can be interrupted.
+
+**Symptom.** `import` from a silent pipe, `export` into a full one, and `backup create`, `verify` and `restore` on a mount without its server ignored the first signal. The second ended them with their snapshot open and their sort files in the temporary directory. On a node, a base task that had moved away kept renewing its snapshot, so its partition retained overwritten rows until the mount returned.
+
+**Cause.** A context cannot end a system call.
+
+**Fix.** Package `interruptible` runs each such call in a goroutine, which the caller abandons half a second after the end of its context. The directory store, the data files of a backup, and the streams of `import` and `export` use it. The few calls on a destination's directory before the first object, and the final rename of an export, still need the second signal.
+
+**Cost.** One goroutine and one copy per block of 64 to 256 KB.
+
+**Test.** `TestOneSignalEndsCommandsWhoseFilesBlock` in `e2e`.
