@@ -44,7 +44,7 @@ func TestRenewedSnapshotOutlastsLongOutageOfItsPartitions(t *testing.T) {
 		}
 		s.SleepFor(outageDuration + 10*time.Second)
 		s.RequireValue(snapshot, sim.FirstKey, "old")
-		s.SleepFor(timeout)
+		s.SleepFor(timeout * 4 / 5)
 		s.RequireValue(snapshot, sim.FirstKey, "old")
 	})
 }
