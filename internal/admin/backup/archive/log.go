@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
 )
+
+// prefetchCount hides the latency of remote storage, since a shard has 43,000 log objects per day.
+const prefetchCount = 16
 
 // shardLog is the listing of one shard's log.
 type shardLog struct {
@@ -38,8 +42,13 @@ func (a *Archive) ReadLog(ctx context.Context, span *api.LogSpan, visit func(*ch
 	if log.end < span.Until {
 		return fmt.Errorf("%w: %s has a gap after %s", ErrDamaged, getLogDirectory(span.GenerationId, span.Shard), FormatTimestamp(log.end))
 	}
-	for after, index := span.After, 0; after < span.Until; index++ {
-		err := a.readBlocks(ctx, GetLogName(log.objects[index]), func(block []byte) (err error) {
+	count := 0
+	for after := span.After; after < span.Until; count++ {
+		after = log.objects[count].Until
+	}
+	after := span.After
+	for stored, object := range a.openLogObjects(ctx, log.objects[:count]) {
+		err := a.readObject(ctx, object, func(block []byte) (err error) {
 			var record changes.Record
 			for len(block) > 0 && err == nil {
 				if record, block, err = changes.DecodeRecord(block); err == nil && record.Timestamp > after && record.Timestamp <= span.Until {
@@ -53,7 +62,32 @@ func (a *Archive) ReadLog(ctx context.Context, span *api.LogSpan, visit func(*ch
 		} else if err != nil {
 			return err
 		}
-		after = log.objects[index].Until
+		after = stored.Until
 	}
 	return nil
+}
+
+// openLogObjects yields the objects of spans in order, and opens the next ones meanwhile.
+func (a *Archive) openLogObjects(ctx context.Context, spans []*api.LogSpan) iter.Seq2[*api.LogSpan, *openedObject] {
+	return func(yield func(*api.LogSpan, *openedObject) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var pending []chan *openedObject
+		defer func() {
+			cancel()
+			for _, result := range pending {
+				(<-result).closeContent()
+			}
+		}()
+		for index, span := range spans {
+			for next := index + len(pending); next < min(index+prefetchCount, len(spans)); next++ {
+				result := make(chan *openedObject, 1)
+				pending = append(pending, result)
+				go func() { result <- a.openObject(ctx, GetLogName(spans[next])) }()
+			}
+			object := <-pending[0]
+			if pending = pending[1:]; !yield(span, object) {
+				return
+			}
+		}
+	}
 }

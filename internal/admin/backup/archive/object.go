@@ -28,6 +28,8 @@ const (
 	maxBlockBytes = 16 << 20
 	windowBytes   = 1 << 20
 	maxNameBytes  = 1 << 10
+	// readBufferBytes holds a whole log object unless its shard is busy.
+	readBufferBytes = 64 << 10
 )
 
 // The constructors fail only for invalid options. A compressor works while its caller reads the next page.
@@ -143,19 +145,54 @@ func (a *Archive) readMessage(ctx context.Context, name string, message proto.Me
 
 // readBlocks passes each block of an object to visit, which may keep it. Only a nil result shows that they were intact.
 func (a *Archive) readBlocks(ctx context.Context, name string, visit func(block []byte) error) error {
-	if a.recipients != nil && a.identities == nil {
-		return errors.New("the key file has only the public key, which cannot decrypt")
+	return a.readObject(ctx, a.openObject(ctx, name), visit)
+}
+
+func (a *Archive) canDecrypt() bool { return a.recipients == nil || a.identities != nil }
+
+// openedObject has either err, or content that must be closed.
+type openedObject struct {
+	name    string
+	err     error
+	content io.Closer
+	source  *failureRecorder
+	input   *bufio.Reader
+}
+
+// openObject also receives the first bytes.
+func (a *Archive) openObject(ctx context.Context, name string) *openedObject {
+	if !a.canDecrypt() {
+		return &openedObject{err: errors.New("the key file has only the public key, which cannot decrypt")}
 	}
 	content, err := a.store.Open(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %s is missing", ErrDamaged, name)
+		return &openedObject{err: fmt.Errorf("%w: %s is missing", ErrDamaged, name)}
 	} else if err != nil {
-		return err
+		return &openedObject{err: err}
 	}
-	defer content.Close()
+	activity.RecordStep(ctx)
 	source := &failureRecorder{Reader: content}
+	input := bufio.NewReaderSize(source, readBufferBytes)
+	// source keeps the failure.
+	_, _ = input.Peek(readBufferBytes)
+	return &openedObject{name: name, content: content, source: source, input: input}
+}
+
+func (o *openedObject) closeContent() {
+	if o.err == nil {
+		_ = o.content.Close()
+	}
+}
+
+// readObject is readBlocks for an opened object, which it closes.
+func (a *Archive) readObject(ctx context.Context, object *openedObject, visit func(block []byte) error) error {
+	defer object.closeContent()
+	if object.err != nil {
+		return object.err
+	}
+	name, source := object.name, object.source
 	var visitErr error
-	err = a.decodeBlocks(source, name, func(block []byte) error {
+	err := a.decodeBlocks(object.input, name, func(block []byte) error {
 		activity.RecordStep(ctx)
 		visitErr = cmp.Or(ctx.Err(), visit(block))
 		return visitErr
@@ -208,6 +245,9 @@ type failureRecorder struct {
 }
 
 func (r *failureRecorder) Read(buffer []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
 	byteCount, err := r.Reader.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		r.err = err
