@@ -11,8 +11,7 @@ var knownIssues = []knownIssue{
 	{name: "deletes-exhaust-small-disks", reason: `BUG: a node has too little space to flush`, isIntermittent: true},
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`, cpuCount: 2},
 
-	{name: "short-s3-outage-ends-restore", reason: `BUG: the restore has failed: .*reduce your request rate`, cpuCount: 2},
-
+	{name: "short-s3-outage-ends-restore", isFixed: true, cpuCount: 2},
 	{name: "s3-base-copy-uses-reserve", isFixed: true},
 	{name: "authority-replacement-stalls-archive", isFixed: true, cpuCount: 2},
 	{name: "blocked-mount-stalls-archive", isFixed: true, cpuCount: 2},
