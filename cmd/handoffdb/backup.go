@@ -111,8 +111,9 @@ func newBackupSplitKeysCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Directory = arguments[0]
+			stopReports := startProgressReports(command, options.Progress)
 			keys, err := backup.ListSplitKeys(command.Context(), *options)
-			if err == nil {
+			if stopReports(); err == nil {
 				_, err = command.OutOrStdout().Write(splitkeys.Encode(keys))
 			}
 			return err

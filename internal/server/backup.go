@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin/backup"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
@@ -52,12 +54,19 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 		ctx = api.WithPriority(ctx, api.PriorityBatch)
 	}
 	if task := spec.GetRestore(); task != nil {
+		ctx = objectstore.WithRetries(ctx, func(err error) {
+			report(func(state *api.BackupTaskState) { state.Error = tasks.FormatError(err) })
+		})
 		source, err := archive.Open(ctx, spec.Location, scratchPath)
 		if err != nil {
 			return err
 		}
 		return backup.ExecuteRestoreTask(ctx, connections, source, scratchPath, task, func(totals *api.RestoreTotals) {
-			report(func(state *api.BackupTaskState) { state.Restore = totals })
+			report(func(state *api.BackupTaskState) {
+				if !proto.Equal(state.Restore, totals) {
+					state.Restore, state.Error = totals, ""
+				}
+			})
 		})
 	}
 	identity := connections.Cluster.GetClusterIdentity()

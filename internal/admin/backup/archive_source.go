@@ -16,14 +16,18 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/feedclient"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 const (
-	// maxTaskFailures ends a restore whose task fails on several nodes. An unreachable node does not count.
+	// maxTaskFailures ends a restore whose task fails on several nodes, and gets no further. An unreachable node or
+	// a stall does not count.
 	maxTaskFailures = 4
+	// restoreStallTimeout lets a node repeat a stalled download once, before its task moves.
+	restoreStallTimeout = 15 * time.Second
 	// tasksPerNode lets one task write while another replays its log.
 	tasksPerNode = 2
 	// maxLocalTasks bounds the memory of a command that reads the shards itself.
@@ -45,6 +49,7 @@ type archiveSource struct {
 
 func openArchiveSource(ctx context.Context, connections Connections, options Options) (source, error) {
 	s := &archiveSource{Connections: connections, Options: options}
+	ctx = objectstore.WithRetries(ctx, s.Progress.recordFailure)
 	var err error
 	if s.location, err = archive.NewLocation(options.Directory, options.KeyPath); err != nil {
 		return nil, err
@@ -115,6 +120,7 @@ func (s *archiveSource) listPieces(ctx context.Context) error {
 type taskRunner func(ctx context.Context, shard int, task *api.ArchiveRestoreTask, handleTotals func(*api.RestoreTotals)) error
 
 func (s *archiveSource) executeStep(ctx context.Context, phaseName string, step *api.RestoreStep) (Summary, error) {
+	ctx = objectstore.WithRetries(ctx, s.Progress.recordFailure)
 	summary := Summary{Manifest: s.manifest, FirstTimestamp: s.plan.FirstTimestamp, LastTimestamp: s.plan.LastTimestamp}
 	runTask, taskCount, err := s.selectRunner(ctx, step)
 	if err != nil {
@@ -162,21 +168,35 @@ func (s *archiveSource) selectRunner(ctx context.Context, step *api.RestoreStep)
 	nodeIDs, err := tasks.ListNodeIDs(ctx, routes)
 	dispatcher := tasks.NewDispatcher(s.Cluster, admin.NodeTimeout)
 	return func(ctx context.Context, shard int, task *api.ArchiveRestoreTask, handleTotals func(*api.RestoreTotals)) error {
-		failureCount := 0
+		var readErr error
+		failureCount, maxProcessedBytes := 0, int64(0)
 		err := dispatcher.RunTask(ctx, nodeIDs, tasks.Task{
-			ID: rand.Text(), Index: shard,
+			ID: rand.Text(), Index: shard, StallTimeout: restoreStallTimeout,
 			NewSpec: func() *api.BackupTaskSpec {
 				return &api.BackupTaskSpec{Location: s.location, Kind: &api.BackupTaskSpec_Restore{Restore: task}}
 			},
-			HandleState: func(state *api.BackupTaskState) { handleTotals(state.Restore) },
+			HandleState: func(state *api.BackupTaskState) {
+				if handleTotals(state.Restore); state.Restore.GetProcessedBytes() > maxProcessedBytes {
+					failureCount, maxProcessedBytes = 0, state.Restore.GetProcessedBytes()
+				}
+				if state.Error != "" {
+					s.Progress.recordFailure(errors.New(state.Error))
+				}
+			},
 			HandleFailure: func(err error) bool {
-				if !errors.Is(err, tasks.ErrUnreachable) {
+				if s.Progress.recordFailure(err); errors.Is(err, tasks.ErrUnreachable) {
+					return true
+				} else if !errors.Is(err, tasks.ErrStalled) {
 					failureCount++
 				}
-				return failureCount < maxTaskFailures
+				// An outage of the destination for all then counts as one failure, and ends the restore if it lasts.
+				readErr = s.archive.CheckReadable(ctx)
+				return failureCount < maxTaskFailures && readErr == nil
 			},
 		})
-		if failureCount == maxTaskFailures {
+		if readErr != nil {
+			return readErr
+		} else if failureCount == maxTaskFailures {
 			return fmt.Errorf("%w; pass --local if only this process can read the archive, or has the room to sort it", err)
 		}
 		return err

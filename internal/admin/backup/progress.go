@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -25,7 +26,21 @@ type Options struct {
 }
 
 // Progress is the state of a running operation. It is safe for concurrent use.
-type Progress struct{ phase atomic.Pointer[phase] }
+type Progress struct {
+	phase   atomic.Pointer[phase]
+	failure atomic.Pointer[failure]
+}
+
+// failureDisplayPeriod outlasts the pause between two failures of one wait.
+const failureDisplayPeriod = 30 * time.Second
+
+// failure is one after which the operation continues.
+type failure struct {
+	err  error
+	time time.Time
+}
+
+func (p *Progress) recordFailure(err error) { p.failure.Store(&failure{err, time.Now()}) }
 
 // phase is one pass over all data files.
 type phase struct {
@@ -49,9 +64,16 @@ func (p *Progress) Write(data []byte) (int, error) {
 func (p *Progress) addBytes(byteCount int64) { p.phase.Load().doneBytes.Add(byteCount) }
 
 func (p *Progress) String() string {
+	if last := p.failure.Load(); last != nil && time.Since(last.time) < failureDisplayPeriod {
+		return fmt.Sprintf("%s; retrying after %q", p.describePhase(), last.err)
+	}
+	return p.describePhase()
+}
+
+func (p *Progress) describePhase() string {
 	current := p.phase.Load()
 	if current == nil {
-		return "waiting for the cluster"
+		return "waiting for the cluster or the backup"
 	}
 	return fmt.Sprintf("%s: %d of %d parts, %.1f MB", current.name, current.doneFileCount.Load(), current.fileCount, float64(current.doneBytes.Load())/1e6)
 }

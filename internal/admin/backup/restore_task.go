@@ -13,6 +13,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/replay"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
@@ -130,6 +131,7 @@ func (r *shardRestore) getRange(index int) rowRange {
 	return rowRange{start: start, end: end, readRows: func(ctx context.Context, visit func(client.Row) error) error {
 		readBase := func(visit replay.VisitFunc) error { return r.archive.ReadPiece(ctx, r.pieces[index], visit) }
 		return r.table.MergeRows(start, end, readBase, func(key, value []byte) error {
+			activity.RecordStep(ctx)
 			r.processedBytes.Add(int64(len(key) + len(value)))
 			return visit(client.Row{Key: key, Value: value})
 		})

@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/admin/bulk"
 	"github.com/handoffdb/handoffdb/internal/admin/bulk/rowfile"
 )
@@ -203,5 +204,5 @@ func (e *stepExecutor) writeRange(ctx context.Context, rows rowRange) error {
 }
 
 func (e *stepExecutor) describeClusterRows(ctx context.Context, rows rowRange) (File, error) {
-	return encodeRows(io.Discard, newRowReader(e.Cluster.ScanUnderFence(ctx, e.step.Generation, rows.start, rows.end)))
+	return encodeRows(activity.NewWriter(ctx), newRowReader(e.Cluster.ScanUnderFence(ctx, e.step.Generation, rows.start, rows.end)))
 }

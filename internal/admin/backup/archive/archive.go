@@ -137,6 +137,12 @@ func OpenInUse(ctx context.Context, location *api.ArchiveLocation, scratchDirect
 	return OpenForWriting(ctx, location, scratchDirectory, identity)
 }
 
+// CheckReadable reads the label. In a context of objectstore.WithRetries, it waits for the end of an outage.
+func (a *Archive) CheckReadable(ctx context.Context) error {
+	_, err := a.readLabel(ctx)
+	return err
+}
+
 func (a *Archive) writeLabel(ctx context.Context, location *api.ArchiveLocation, identity api.ClusterIdentity) error {
 	upload, err := a.store.StartUpload(ctx, "")
 	if err != nil {

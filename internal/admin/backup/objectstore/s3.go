@@ -5,13 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"net/url"
 	"os"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -23,10 +22,12 @@ import (
 const (
 	s3Scheme        = "s3"
 	defaultEndpoint = "https://s3.amazonaws.com"
-	// maxAttempts is low, since a failed task continues on another node.
+	// maxAttempts is low, since a failed task continues on another node. See also WithRetries.
 	maxAttempts = 3
 	// idleTimeout ends a request that has transferred nothing for so long.
 	idleTimeout = 10 * time.Second
+	// deletionIdleFactor extends it for a request that deletes 1,000 objects.
+	deletionIdleFactor = 6
 )
 
 // resolveS3URL adds the endpoint and the region of this process's environment.
@@ -95,6 +96,8 @@ type s3Store struct {
 	client                           *minio.Client
 	bucket, prefix, scratchDirectory string
 	idleTimeout                      time.Duration
+	// hasAnswered is set after the first successful read.
+	hasAnswered atomic.Bool
 }
 
 func openS3(destination, scratchDirectory string) (Store, error) {
@@ -114,7 +117,7 @@ func openS3(destination, scratchDirectory string) (Store, error) {
 		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
 		Secure: endpoint.Scheme == "https", Region: parsed.Query().Get("region"), MaxRetries: maxAttempts,
 	})
-	return &s3Store{client, parsed.Host, parsed.Path, scratchDirectory, idleTimeout}, err
+	return &s3Store{client: client, bucket: parsed.Host, prefix: parsed.Path, scratchDirectory: scratchDirectory, idleTimeout: idleTimeout}, err
 }
 
 func (s *s3Store) getKey(name string) string {
@@ -130,46 +133,15 @@ func (s *s3Store) Initialize() error { return nil }
 // DeleteAbandonedUploads leaves incomplete multipart uploads to the lifecycle rules of the bucket.
 func (s *s3Store) DeleteAbandonedUploads() error { return nil }
 
-func (s *s3Store) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	d := &s3Download{store: s, name: name, cancel: cancel}
-	d.timer = time.AfterFunc(s.idleTimeout, func() { cancel(fmt.Errorf("no data for %v", s.idleTimeout)) })
-	defer d.timer.Stop()
-	var err error
-	if d.body, _, _, err = (minio.Core{Client: s.client}).GetObject(ctx, s.bucket, s.getKey(name), minio.GetObjectOptions{}); err == nil {
-		return d, nil
-	}
-	if cancel(nil); minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fs.ErrNotExist
-	}
-	return nil, s.describeFailure("read", name, err)
-}
-
-// s3Download counts only the time inside Read toward its timeout, since its reader may wait for a partition.
-type s3Download struct {
-	store  *s3Store
-	name   string
-	body   io.ReadCloser
-	timer  *time.Timer
-	cancel context.CancelCauseFunc
-}
-
-func (d *s3Download) Read(buffer []byte) (int, error) {
-	d.timer.Reset(d.store.idleTimeout)
-	defer d.timer.Stop()
-	byteCount, err := d.body.Read(buffer)
-	if !errors.Is(err, io.EOF) {
-		err = d.store.describeFailure("read", d.name, err)
-	}
-	return byteCount, err
-}
-
-func (d *s3Download) Close() error {
-	defer d.cancel(nil)
-	return d.body.Close()
-}
-
 func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
+	err = s.repeatRead(ctx, func() error {
+		names, err = s.listOnce(ctx, directory, startAfter)
+		return err
+	})
+	return names, err
+}
+
+func (s *s3Store) listOnce(ctx context.Context, directory, startAfter string) (names []string, err error) {
 	prefix := s.getDirectoryKey(directory)
 	options := minio.ListObjectsOptions{Prefix: prefix}
 	if startAfter != "" {
@@ -193,9 +165,12 @@ func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names
 }
 
 func (s *s3Store) DeleteTree(ctx context.Context, directory string) error {
+	ctx, cancel := activity.WithIdleTimeout(ctx, deletionIdleFactor*s.idleTimeout)
+	defer cancel()
 	var listErr error
 	objects := func(yield func(minio.ObjectInfo) bool) {
 		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.getDirectoryKey(directory), Recursive: true}) {
+			activity.RecordStep(ctx)
 			if listErr = object.Err; listErr != nil || !yield(object) {
 				return
 			}
@@ -207,7 +182,7 @@ func (s *s3Store) DeleteTree(ctx context.Context, directory string) error {
 			err = cmp.Or(err, result.Err)
 		}
 	}
-	return s.describeFailure("delete", directory, cmp.Or(err, listErr, ctx.Err()))
+	return s.describeFailure("delete", directory, cmp.Or(context.Cause(ctx), err, listErr))
 }
 
 func (s *s3Store) describeFailure(operation, name string, err error) error {
