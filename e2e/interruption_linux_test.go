@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,7 +27,6 @@ func (c *testCluster) interruptCommand(command *exec.Cmd, waitUntilBlocked func(
 
 // A pipe that nobody serves blocks as a mount without its server does.
 func TestOneSignalEndsCommandsWhoseFilesBlock(t *testing.T) {
-	t.Parallel()
 	c, destination := startCluster(t), t.TempDir()
 	c.commitRows(generateRows("doc/", 2<<20))
 	interruptReader := func(pipePath string, arguments ...string) {
@@ -68,4 +68,33 @@ func TestOneSignalEndsCommandsWhoseFilesBlock(t *testing.T) {
 		_, err := output.Read(make([]byte, 1))
 		require.NoError(t, err)
 	})
+}
+
+func TestProgressSaysWhatCommandWaitsFor(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": "1"})
+	requireProgress := func(expected string, arguments ...string) {
+		command := c.newCommand(arguments...)
+		command.Stderr = nil
+		output, err := command.StderrPipe()
+		require.NoError(t, err)
+		c.requireSuccess(command.Start())
+		for lines := bufio.NewScanner(output); !strings.Contains(lines.Text(), expected); {
+			require.True(t, lines.Scan(), "%v has ended without the progress %q", arguments, expected)
+		}
+		c.requireSuccess(command.Process.Signal(os.Interrupt))
+		require.Error(t, command.Wait())
+		require.NoError(t, c.ctx.Err(), "%v ignored the signal", arguments)
+	}
+	directory, pipePath, _ := c.copyBackupWithPipe(c.createBackup(), "000000.rows")
+	requireProgress(`waiting for "`+pipePath, "backup", "restore", directory)
+
+	c.switchLeaders(1)
+	c.requireSuccess(c.Kill(2))
+	c.requireSuccess(c.Kill(3))
+	outputDirectory := t.TempDir()
+	requireProgress("handoffdb diagnose", "export", filepath.Join(outputDirectory, "rows"))
+	entries, err := os.ReadDir(outputDirectory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// maxParallelism bounds the open files, and the memory at a few GB.
 	maxParallelism   = 1000
 	progressInterval = time.Second
+	// minReportedIdleDuration exceeds a failover.
+	minReportedIdleDuration = 5 * time.Second
 )
 
 type parallelismFlag int
@@ -56,16 +59,30 @@ func (f *rangeFlags) parseBounds() (start, end []byte, err error) { return parse
 func startProgressReports(command *cobra.Command, progress fmt.Stringer) (stop func()) {
 	stops := make(chan struct{})
 	go func() {
+		previous, changeTime := "", time.Now()
 		for {
 			select {
 			case <-stops:
 				return
 			case <-time.After(progressInterval):
-				command.PrintErrln(progress)
 			}
+			if text := progress.String(); text != previous {
+				previous, changeTime = text, time.Now()
+			}
+			command.PrintErrln(previous + describeWait(command.Context(), time.Since(changeTime)))
 		}
 	}()
 	return func() { stops <- struct{}{} }
+}
+
+// describeWait returns the end of a progress line that has been the same for idleDuration.
+func describeWait(ctx context.Context, idleDuration time.Duration) string {
+	if path := interruptible.FindBlockedPath(ctx); path != "" {
+		return fmt.Sprintf("; waiting for %q", path)
+	} else if idleDuration >= minReportedIdleDuration {
+		return fmt.Sprintf(`; no progress for %v, see "handoffdb diagnose"`, idleDuration.Round(time.Second))
+	}
+	return ""
 }
 
 // connectWithinTimeout bounds only the connection, since a bulk command can take hours.

@@ -6,7 +6,7 @@
 
 **Cause.** A context cannot end a system call.
 
-**Fix.** Package `interruptible` runs each such call in a goroutine, which the caller abandons half a second after the end of its context. The directory store, the data files of a backup, and the streams of `import` and `export` use it. The few calls on a destination's directory before the first object, and the final rename of an export, still need the second signal.
+**Fix.** Package `interruptible` runs each such call in a goroutine, which the caller abandons half a second after the end of its context. The directory store, the data files of a backup, and the streams of `import` and `export` use it. The progress line names a blocked path, or points to `diagnose` after 5 s without a change. The temporary file of an export, and the first pass of an import, on a hung mount still need the second signal.
 
 **Cost.** One goroutine and one copy per block of 64 to 256 KB.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 	"github.com/handoffdb/handoffdb/internal/util/splitkeys"
 )
 
@@ -57,7 +58,7 @@ func writeBackup(ctx context.Context, database *client.Client, cluster *admin.Ad
 	} else if isRestoring {
 		return nil, fmt.Errorf("cluster holds an incomplete restore: key %q exists", markerKey)
 	}
-	if err := createEmptyDirectory(options.Directory); err != nil {
+	if err := interruptible.Run(ctx, options.Directory, func() error { return createEmptyDirectory(options.Directory) }); err != nil {
 		return nil, err
 	}
 	err = options.processFiles(ctx, "copying", len(m.Files), options.Parallelism, func(ctx context.Context, index int) error {
@@ -68,11 +69,13 @@ func writeBackup(ctx context.Context, database *client.Client, cluster *admin.Ad
 		m.StartTimeBound, m.SourceTags, err = cluster.GetTransactionOrigins(ctx)
 	}
 	if err == nil {
-		// This also syncs the directory, so the manifest cannot outlast a data file.
-		err = splitkeys.WriteFile(filepath.Join(options.Directory, splitKeysFile), m.listSplitKeys())
-	}
-	if err == nil {
-		err = m.write(options.Directory)
+		err = interruptible.Run(ctx, options.Directory, func() error {
+			// This also syncs the directory, so the manifest cannot outlast a data file.
+			if err := splitkeys.WriteFile(filepath.Join(options.Directory, splitKeysFile), m.listSplitKeys()); err != nil {
+				return err
+			}
+			return m.write(options.Directory)
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("backup in %s is incomplete: %w", options.Directory, err)

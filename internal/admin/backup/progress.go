@@ -73,7 +73,7 @@ func (p *Progress) String() string {
 func (p *Progress) describePhase() string {
 	current := p.phase.Load()
 	if current == nil {
-		return "waiting for the cluster or the backup"
+		return "starting"
 	}
 	return fmt.Sprintf("%s: %d of %d parts, %.1f MB", current.name, current.doneFileCount.Load(), current.fileCount, float64(current.doneBytes.Load())/1e6)
 }

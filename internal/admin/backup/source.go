@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/objectstore"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 // source is a full backup, or an archive at one timestamp.
@@ -36,10 +37,11 @@ func (m *Manifest) summarize() Summary {
 }
 
 func openSource(ctx context.Context, connections Connections, options Options) (source, error) {
-	if _, err := os.Stat(filepath.Join(options.Directory, archive.LabelName)); err == nil || objectstore.IsURL(options.Directory) {
+	_, err := interruptible.Call(ctx, options.Directory, func() (os.FileInfo, error) { return os.Stat(filepath.Join(options.Directory, archive.LabelName)) }, nil)
+	if err == nil || objectstore.IsURL(options.Directory) {
 		return openArchiveSource(ctx, connections, options)
 	}
-	m, err := readManifest(options.Directory)
+	m, err := interruptible.Call(ctx, options.Directory, func() (*Manifest, error) { return readManifest(options.Directory) }, nil)
 	if err == nil && (options.Timestamp != 0 || options.KeyPath != "") {
 		err = fmt.Errorf("%s is a full backup, which has one instant and no encryption; --as-of and --key-file need an archive", options.Directory)
 	}

@@ -13,8 +13,9 @@ import (
 const gracePeriod = 500 * time.Millisecond
 
 // Call returns the result of call, or the cause of ctx if call still runs shortly after the end of ctx.
-// discard, if not nil, then gets its successful result.
-func Call[T any](ctx context.Context, call func() (T, error), discard func(T)) (value T, err error) {
+// discard, if not nil, then gets its successful result. path is for FindBlockedPath.
+func Call[T any](ctx context.Context, path string, call func() (T, error), discard func(T)) (value T, err error) {
+	defer trackCall(ctx, path)()
 	var result T
 	errs, isAbandoned := make(chan error), make(chan struct{})
 	go func() {
@@ -43,14 +44,14 @@ func Call[T any](ctx context.Context, call func() (T, error), discard func(T)) (
 }
 
 // Run is Call without a result.
-func Run(ctx context.Context, run func() error) error {
-	_, err := Call(ctx, func() (struct{}, error) { return struct{}{}, run() }, nil)
+func Run(ctx context.Context, path string, run func() error) error {
+	_, err := Call(ctx, path, func() (struct{}, error) { return struct{}{}, run() }, nil)
 	return err
 }
 
 // OpenFile is os.OpenFile.
 func OpenFile(ctx context.Context, path string, flag int, mode os.FileMode) (*os.File, error) {
-	return Call(ctx, func() (*os.File, error) { return os.OpenFile(path, flag, mode) }, func(file *os.File) { _ = file.Close() })
+	return Call(ctx, path, func() (*os.File, error) { return os.OpenFile(path, flag, mode) }, func(file *os.File) { _ = file.Close() })
 }
 
 // File reads and writes until the end of its context. It is not safe for concurrent use.
@@ -69,7 +70,7 @@ func (f *File) Read(data []byte) (int, error) {
 		return 0, err
 	}
 	f.buffer = slices.Grow(f.buffer[:0], len(data))[:len(data)]
-	byteCount, err := Call(f.ctx, func() (int, error) { return f.file.Read(f.buffer) }, nil)
+	byteCount, err := Call(f.ctx, f.file.Name(), func() (int, error) { return f.file.Read(f.buffer) }, nil)
 	return copy(data, f.buffer[:byteCount]), err
 }
 
@@ -78,11 +79,11 @@ func (f *File) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	f.buffer = append(f.buffer[:0], data...)
-	return Call(f.ctx, func() (int, error) { return f.file.Write(f.buffer) }, nil)
+	return Call(f.ctx, f.file.Name(), func() (int, error) { return f.file.Write(f.buffer) }, nil)
 }
 
 // Sync is os.File.Sync.
-func (f *File) Sync() error { return Run(f.ctx, f.file.Sync) }
+func (f *File) Sync() error { return Run(f.ctx, f.file.Name(), f.file.Sync) }
 
 // Close also closes the file after the end of the context.
-func (f *File) Close() error { return Run(f.ctx, f.file.Close) }
+func (f *File) Close() error { return Run(f.ctx, f.file.Name(), f.file.Close) }

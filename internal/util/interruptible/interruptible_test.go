@@ -12,7 +12,7 @@ import (
 func TestAbandonedCallDiscardsItsResult(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	results, discarded := make(chan int), make(chan int)
-	_, err := Call(ctx, func() (int, error) {
+	_, err := Call(ctx, "", func() (int, error) {
 		cancel()
 		return <-results, nil
 	}, func(result int) { discarded <- result })

@@ -117,7 +117,7 @@ func Initialize(ctx context.Context, location *api.ArchiveLocation, identity api
 			return err
 		}
 	}
-	if err := a.store.Initialize(); err != nil || !needsLabel {
+	if err := a.store.Initialize(ctx); err != nil || !needsLabel {
 		return err
 	}
 	return a.writeLabel(ctx, location, identity)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/changes"
-	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 const (
@@ -90,7 +89,7 @@ func (a *Archive) WriteGeneration(ctx context.Context, generation *api.ArchiveGe
 func (a *Archive) WriteManifest(ctx context.Context, shard uint32, base *api.BaseCopy) error {
 	if shard == 0 {
 		// They only take space, and the next base copy tries again.
-		_ = interruptible.Run(ctx, a.store.DeleteAbandonedUploads)
+		_ = a.store.DeleteAbandonedUploads(ctx)
 	}
 	name := fmt.Sprintf("%d-%s-%s", shard, formatNumber(GetBaseTimestamp(base)), rand.Text())
 	if err := a.writeReferences(ctx, name, base); err != nil {

@@ -120,7 +120,7 @@ func (c *Controller) checkDirectoryIsShared(ctx context.Context, location *api.A
 	if objectstore.IsURL(location.Destination) {
 		return nil
 	}
-	name, removeMarker, err := objectstore.CreateMarker(location.Destination)
+	name, removeMarker, err := objectstore.CreateMarker(ctx, location.Destination)
 	if err != nil {
 		return err
 	}

@@ -28,15 +28,21 @@ type directoryStore string
 
 func (d directoryStore) getPath(name string) string { return filepath.Join(string(d), name) }
 
-func (d directoryStore) Initialize() error {
-	if err := os.MkdirAll(d.getPath(uploadDirectory), 0o700); err != nil {
-		return err
-	}
-	return volume.SyncParent(volume.FileSystem, string(d))
+func (d directoryStore) Initialize(ctx context.Context) error {
+	return interruptible.Run(ctx, string(d), func() error {
+		if err := os.MkdirAll(d.getPath(uploadDirectory), 0o700); err != nil {
+			return err
+		}
+		return volume.SyncParent(volume.FileSystem, string(d))
+	})
 }
 
-// DeleteAbandonedUploads takes the time from the directory, which each upload modifies, and not from this node's clock.
-func (d directoryStore) DeleteAbandonedUploads() error {
+func (d directoryStore) DeleteAbandonedUploads(ctx context.Context) error {
+	return interruptible.Run(ctx, string(d), d.deleteOldUploads)
+}
+
+// deleteOldUploads takes the time from the directory, which each upload modifies, and not from this node's clock.
+func (d directoryStore) deleteOldUploads() error {
 	directory, err := os.Stat(d.getPath(uploadDirectory))
 	if err != nil {
 		return err
@@ -51,7 +57,7 @@ func (d directoryStore) DeleteAbandonedUploads() error {
 }
 
 func (d directoryStore) StartUpload(ctx context.Context, _ string) (Upload, error) {
-	file, err := interruptible.Call(ctx, func() (*os.File, error) { return os.CreateTemp(d.getPath(uploadDirectory), "") }, discardUpload)
+	file, err := interruptible.Call(ctx, string(d), func() (*os.File, error) { return os.CreateTemp(d.getPath(uploadDirectory), "") }, discardUpload)
 	return directoryUpload{interruptible.NewFile(ctx, file), ctx, file, d}, err
 }
 
@@ -61,7 +67,7 @@ func (d directoryStore) Open(ctx context.Context, name string) (io.ReadCloser, e
 }
 
 func (d directoryStore) List(ctx context.Context, directory, _ string) (names []string, err error) {
-	entries, err := interruptible.Call(ctx, func() ([]os.DirEntry, error) { return os.ReadDir(d.getPath(directory)) }, nil)
+	entries, err := interruptible.Call(ctx, string(d), func() ([]os.DirEntry, error) { return os.ReadDir(d.getPath(directory)) }, nil)
 	activity.RecordStep(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -75,7 +81,7 @@ func (d directoryStore) List(ctx context.Context, directory, _ string) (names []
 }
 
 func (d directoryStore) DeleteTree(ctx context.Context, directory string) error {
-	return interruptible.Run(ctx, func() error {
+	return interruptible.Run(ctx, string(d), func() error {
 		err := filepath.WalkDir(d.getPath(directory), func(path string, entry fs.DirEntry, err error) error {
 			// RemoveAll reports the failures, but no progress.
 			if activity.RecordStep(ctx); err == nil && !entry.IsDir() {
@@ -98,7 +104,7 @@ type directoryUpload struct {
 }
 
 func (u directoryUpload) Commit(ctx context.Context, name string) error {
-	return interruptible.Run(ctx, func() error { return u.renameDurably(name) })
+	return interruptible.Run(ctx, string(u.store), func() error { return u.renameDurably(name) })
 }
 
 // renameDurably syncs all directories above the object, since another process may have just created one.
@@ -123,7 +129,7 @@ func (u directoryUpload) renameDurably(name string) error {
 }
 
 func (u directoryUpload) Close() {
-	_ = interruptible.Run(u.ctx, func() error {
+	_ = interruptible.Run(u.ctx, string(u.store), func() error {
 		discardUpload(u.file)
 		return nil
 	})

@@ -1,21 +1,25 @@
 package objectstore
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 // markerPrefix begins the name of an empty directory that shows which processes share a destination.
 const markerPrefix = ".marker-"
 
 // CreateMarker changes nothing that lets a node write to directory. The caller must call remove.
-func CreateMarker(directory string) (name string, remove func() error, err error) {
+func CreateMarker(ctx context.Context, directory string) (name string, remove func() error, err error) {
 	name = markerPrefix + rand.Text()
 	path := filepath.Join(directory, name)
-	return name, func() error { return os.Remove(path) }, os.MkdirAll(path, 0o700)
+	remove = func() error { return interruptible.Run(ctx, directory, func() error { return os.Remove(path) }) }
+	return name, remove, interruptible.Run(ctx, directory, func() error { return os.MkdirAll(path, 0o700) })
 }
 
 // FindMarker fails unless directory is the one in which another process has created the marker with name.

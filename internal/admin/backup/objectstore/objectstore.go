@@ -14,11 +14,11 @@ import (
 // Store is safe for concurrent use.
 type Store interface {
 	// Initialize creates what StartUpload needs.
-	Initialize() error
+	Initialize(ctx context.Context) error
 	// StartUpload takes the name that Commit will get, or "". With a name it needs only a bounded buffer.
 	StartUpload(ctx context.Context, name string) (Upload, error)
 	// DeleteAbandonedUploads frees what dead processes have left in a directory.
-	DeleteAbandonedUploads() error
+	DeleteAbandonedUploads(ctx context.Context) error
 	// Open returns an error that matches fs.ErrNotExist for an absent object.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// List returns the sorted names of the objects and directories in directory, relative to it.

@@ -128,10 +128,10 @@ func (s *s3Store) getDirectoryKey(directory string) string {
 	return strings.TrimPrefix(s.getKey(directory)+"/", "/")
 }
 
-func (s *s3Store) Initialize() error { return nil }
+func (s *s3Store) Initialize(context.Context) error { return nil }
 
 // DeleteAbandonedUploads leaves incomplete multipart uploads to the lifecycle rules of the bucket.
-func (s *s3Store) DeleteAbandonedUploads() error { return nil }
+func (s *s3Store) DeleteAbandonedUploads(context.Context) error { return nil }
 
 func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
 	err = s.repeatRead(ctx, func() error {
