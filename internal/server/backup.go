@@ -74,6 +74,7 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 		checker := archiver.ObjectChecker{Cluster: connections.Cluster, Logger: s.logger, OpenDestination: func(ctx context.Context) (*archive.Archive, error) {
 			return archive.OpenInUse(ctx, spec.Location, scratchPath, identity)
 		}}
+		checker.IsActive = func(feature format.Feature) bool { return format.IsActive(feature, s.node.GetFormatVersion()) }
 		return checker.ExecuteTask(ctx, generationID, report)
 	}
 	openDestination := archive.OpenForWriting

@@ -8,6 +8,9 @@ const ChangeFeeds Feature = 4
 // ClockGaps adds the log entry with which a new leader records an api.ClockGap.
 const ClockGaps Feature = 5
 
+// PieceReferences makes every base copy of an archive name its pieces in a listing.
+const PieceReferences Feature = 5
+
 // ClusterIdentity is absent only while a cluster with data of version 1 awaits its activation.
 const ClusterIdentity Feature = 2
 

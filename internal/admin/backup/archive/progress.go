@@ -14,6 +14,7 @@ import (
 )
 
 // The checks of this file only list objects, since the nodes have no secret key. They miss damaged content.
+// They return ErrUnknownPieces only if they have found no loss.
 
 // ErrLostObject reports that the destination lacks an object that the cluster counts as written.
 var ErrLostObject = errors.New("destination has lost objects")
@@ -75,6 +76,7 @@ func (a *Archive) checkShards(ctx context.Context, generationID, start int64, sh
 		}
 	}
 	var totalPieceCount atomic.Uint64
+	var hasUnknownPieces atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(listingParallelism)
 	for shard, progress := range shards {
@@ -91,7 +93,12 @@ func (a *Archive) checkShards(ctx context.Context, generationID, start int64, sh
 				if progress.BaseTimestamp == 0 {
 					return nil
 				}
-				return a.checkReferences(ctx, generationID, manifestNames[shard], pieceNames)
+				err := a.checkPieces(ctx, generationID, manifestNames[shard], pieceNames)
+				if errors.Is(err, ErrUnknownPieces) {
+					hasUnknownPieces.Store(true)
+					return nil
+				}
+				return err
 			})
 		}
 		if progress.Timestamp > start {
@@ -104,10 +111,15 @@ func (a *Archive) checkShards(ctx context.Context, generationID, start int64, sh
 			})
 		}
 	}
-	if err := group.Wait(); err != nil || totalPieceCount.Load() >= minPieceCount {
+	switch err := group.Wait(); {
+	case err != nil:
 		return err
+	case totalPieceCount.Load() < minPieceCount:
+		return fmt.Errorf("%w: %s has %d pieces, expected %d", ErrLostObject, directory, totalPieceCount.Load(), minPieceCount)
+	case hasUnknownPieces.Load():
+		return fmt.Errorf("%s: %w", directory, ErrUnknownPieces)
 	}
-	return fmt.Errorf("%w: %s has %d pieces, expected %d", ErrLostObject, directory, totalPieceCount.Load(), minPieceCount)
+	return nil
 }
 
 // HasLogReached reports whether a shard has a log object that ends at or above timestamp.

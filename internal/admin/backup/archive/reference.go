@@ -1,8 +1,8 @@
 package archive
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 
@@ -34,14 +34,34 @@ func (a *Archive) writeReferences(ctx context.Context, manifestName string, base
 	return group.Wait()
 }
 
-// checkReferences returns ErrLostObject unless pieceNames, without directories, has every piece of the manifest.
-// A node of format version 4 writes no references.
-func (a *Archive) checkReferences(ctx context.Context, generationID int64, manifestName string, pieceNames map[string]bool) error {
-	var loss error
-	err := a.listNumbers(ctx, getReferenceDirectory(generationID, manifestName), 1, func(name string, _ []int64) {
-		if !pieceNames[path.Base(name)] {
-			loss = fmt.Errorf("%w: piece %s of %s is missing", ErrLostObject, path.Base(name), manifestName)
+// ErrUnknownPieces reports an encrypted manifest without references, as a node of format version 4 writes it.
+var ErrUnknownPieces = errors.New("the nodes cannot tell which pieces an encrypted manifest names")
+
+// checkPieces returns ErrLostObject unless storedNames, without directories, has every piece of the manifest.
+func (a *Archive) checkPieces(ctx context.Context, generationID int64, manifestName string, storedNames map[string]bool) error {
+	names, err := a.listPieceNames(ctx, generationID, manifestName)
+	if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrLostObject, err)
+	}
+	for _, name := range names {
+		if !storedNames[path.Base(name)] {
+			return fmt.Errorf("%w: piece %s of %s is missing", ErrLostObject, path.Base(name), manifestName)
 		}
-	})
-	return cmp.Or(err, loss)
+	}
+	return err
+}
+
+func (a *Archive) listPieceNames(ctx context.Context, generationID int64, manifestName string) (names []string, err error) {
+	err = a.listNumbers(ctx, getReferenceDirectory(generationID, manifestName), 1, func(name string, _ []int64) { names = append(names, name) })
+	if err != nil || len(names) > 0 {
+		return names, err
+	}
+	if !a.canDecrypt() {
+		return nil, ErrUnknownPieces
+	}
+	base, err := a.ReadManifest(ctx, manifestName)
+	for _, piece := range base.Pieces {
+		names = append(names, piece.ObjectName)
+	}
+	return names, err
 }

@@ -112,6 +112,9 @@ func (c *Controller) replaceIncompleteGeneration(ctx context.Context, status *ad
 		return archive.Open(ctx, status.Record.Location, "")
 	}
 	loss, err := replaceLostObjects(ctx, c.Cluster, openDestination, status)
+	if errors.Is(err, archive.ErrUnknownPieces) {
+		return false, nil
+	}
 	return loss != nil, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/activity"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 const (
@@ -37,6 +38,7 @@ type ObjectChecker struct {
 	// OpenDestination also restores a lost label.
 	OpenDestination func(context.Context) (*archive.Archive, error)
 	Logger          *slog.Logger
+	IsActive        func(format.Feature) bool
 }
 
 // ExecuteTask runs until the generation ends. It starts the next one if the destination has lost objects.
@@ -58,6 +60,9 @@ func (c *ObjectChecker) ExecuteTask(ctx context.Context, generationID int64, rep
 		}
 		report(func(state *api.BackupTaskState) { state.HasListed = true })
 		loss, err := replaceLostObjects(ctx, c.Cluster, c.OpenDestination, status)
+		if errors.Is(err, archive.ErrUnknownPieces) {
+			err = c.replaceUncheckedBase(ctx, status)
+		}
 		if err != nil {
 			return err
 		} else if loss != nil {
@@ -73,8 +78,18 @@ func (c *ObjectChecker) ExecuteTask(ctx context.Context, generationID int64, rep
 	}
 }
 
+// replaceUncheckedBase starts a base copy with references, once all nodes write those.
+func (c *ObjectChecker) replaceUncheckedBase(ctx context.Context, status *admin.BackupStatus) error {
+	if !status.HasCurrentBase() || !c.IsActive(format.PieceReferences) {
+		return nil
+	}
+	c.Logger.Info("archive takes a new base copy", "cause", archive.ErrUnknownPieces)
+	return startGeneration(ctx, c.Cluster, status)
+}
+
 // replaceLostObjects returns, as loss, an archive.ErrLostObject if the destination lacks objects on which status
-// relies. The archive then counts as not restorable until a base copy that is in progress.
+// relies. The archive then counts as not restorable until a base copy that is in progress. Without a loss, err may
+// be archive.ErrUnknownPieces.
 func replaceLostObjects(ctx context.Context, cluster *admin.Admin, openDestination func(context.Context) (*archive.Archive, error), status *admin.BackupStatus) (loss, err error) {
 	record, isCurrentIntact := status.Record, false
 	// A file system that is unmounted during a listing looks empty, but cannot be opened a second time.
@@ -85,7 +100,7 @@ func replaceLostObjects(ctx context.Context, cluster *admin.Admin, openDestinati
 		}
 		loss = destination.CheckProgress(ctx, record.Generation, status.Shards)
 		base := status.GetLastBase()
-		if isCurrentIntact = loss == nil; isCurrentIntact && base != nil && !status.HasCurrentBase() {
+		if isCurrentIntact = loss == nil || errors.Is(loss, archive.ErrUnknownPieces); isCurrentIntact && base != nil && !status.HasCurrentBase() {
 			var until int64
 			if base.FeedId == record.Generation.Feed.Id {
 				until = record.Generation.StartTimestamp
