@@ -628,11 +628,13 @@ func (x *CompleteBase) GetPieceCount() uint64 {
 
 // What the destination is known to hold of a generation, stored in the metadata partition.
 type ArchiveProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GenerationId  int64                  `protobuf:"varint,1,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	Shards        []*ShardProgress       `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GenerationId int64                  `protobuf:"varint,1,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	Shards       []*ShardProgress       `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Why the next generation has not started, although it is due.
+	GenerationError string `protobuf:"bytes,3,opt,name=generation_error,json=generationError,proto3" json:"generation_error,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -677,6 +679,13 @@ func (x *ArchiveProgress) GetShards() []*ShardProgress {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ArchiveProgress) GetGenerationError() string {
+	if x != nil {
+		return x.GenerationError
+	}
+	return ""
 }
 
 type ShardProgress struct {
@@ -1600,12 +1609,13 @@ func (x *RangeCopyRun) GetIsEnded() bool {
 }
 
 type BackupTaskState struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Phase   BackupTaskPhase        `protobuf:"varint,1,opt,name=phase,proto3,enum=handoffdb.BackupTaskPhase" json:"phase,omitempty"`
-	Error   string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Log     *ShardProgress         `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
-	Base    *BaseCopy              `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
-	Restore *RestoreTotals         `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Phase BackupTaskPhase        `protobuf:"varint,1,opt,name=phase,proto3,enum=handoffdb.BackupTaskPhase" json:"phase,omitempty"`
+	// While a restore task runs, the failure of a read that it is repeating.
+	Error   string         `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Log     *ShardProgress `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
+	Base    *BaseCopy      `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
+	Restore *RestoreTotals `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The latest BackupTask.max_timestamp.
 	MaxTimestamp int64 `protobuf:"varint,6,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
 	// A node of format version 4 leaves the following unset.
@@ -1855,10 +1865,11 @@ const file_archive_proto_rawDesc = "" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
 	"shardCount\x12\x1f\n" +
 	"\vpiece_count\x18\x06 \x01(\x04R\n" +
-	"pieceCount\"h\n" +
+	"pieceCount\"\x93\x01\n" +
 	"\x0fArchiveProgress\x12#\n" +
 	"\rgeneration_id\x18\x01 \x01(\x03R\fgenerationId\x120\n" +
-	"\x06shards\x18\x02 \x03(\v2\x18.handoffdb.ShardProgressR\x06shards\"\xe3\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x18.handoffdb.ShardProgressR\x06shards\x12)\n" +
+	"\x10generation_error\x18\x03 \x01(\tR\x0fgenerationError\"\xe3\x01\n" +
 	"\rShardProgress\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12#\n" +
 	"\rcomplete_time\x18\x02 \x01(\x03R\fcompleteTime\x12%\n" +

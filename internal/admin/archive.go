@@ -69,6 +69,8 @@ type BackupStatus struct {
 	Record *api.ArchiveRecord
 	// Shards has one element for each shard of Record.Generation.
 	Shards []*api.ShardProgress
+	// GenerationError is that of api.ArchiveProgress.
+	GenerationError string
 	// LastBackupTimestamp is that of the latest full backup or base copy, or 0.
 	LastBackupTimestamp int64
 	// Time is the present for the lag and the age. In a node it is the clamped clock.
@@ -86,7 +88,7 @@ func (a *Admin) GetBackupStatus(ctx context.Context) (*BackupStatus, error) {
 			return nil, err
 		}
 	}
-	status.Time = a.platform.GetWallTime()
+	status.Time, status.GenerationError = a.platform.GetWallTime(), progress.GenerationError
 	generation := status.Record.Generation
 	if status.LastBackupTimestamp = last.Timestamp; progress.GenerationId == generation.GetId() {
 		status.Shards = progress.Shards
@@ -141,12 +143,12 @@ func (s *BackupStatus) GetBackupAge() time.Duration {
 	return time.Duration(max(s.Time-s.LastBackupTimestamp, 0))
 }
 
-// GetError returns the failure of some shard that has not made progress since, or "".
+// GetError returns the failure of some shard that has not made progress since, or else GenerationError.
 func (s *BackupStatus) GetError() string {
 	for _, shard := range s.Shards {
 		if failure := cmp.Or(shard.LogError, shard.BaseError); failure != "" {
 			return failure
 		}
 	}
-	return ""
+	return s.GenerationError
 }

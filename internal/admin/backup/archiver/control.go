@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,8 +38,13 @@ type Controller struct {
 // IsRunning tells which is the case. If the destination has lost objects, the nodes take a new base copy.
 func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecord)) error {
 	// This fails before format version 4.
-	if _, err := feedclient.GetCatalog(ctx, c.Cluster.GetRouter(), ""); err != nil {
+	catalog, err := feedclient.GetCatalog(ctx, c.Cluster.GetRouter(), "")
+	if err != nil {
 		return err
+	}
+	// The Coordinator replaces the feed of an earlier archive.
+	if len(catalog.GetFeeds()) >= api.MaxFeedCount && !slices.ContainsFunc(catalog.Feeds, isArchiveFeed) {
+		return fmt.Errorf(`the archive needs a feed, but the cluster has reached its limit of %d; see "handoffdb feed delete"`, api.MaxFeedCount)
 	}
 	location, record := &api.ArchiveLocation{Destination: c.Location.Destination, PublicKey: c.Location.PublicKey}, &api.ArchiveRecord{}
 	checkDestination := func() error {
@@ -67,7 +73,7 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 		}
 	}
 	now := c.getClusterTime(ctx)
-	err := c.Cluster.UpdateMessage(ctx, admin.ArchiveKey, record, func() error {
+	err = c.Cluster.UpdateMessage(ctx, admin.ArchiveKey, record, func() error {
 		if err := checkDestination(); err != nil {
 			return err
 		}

@@ -1,8 +1,10 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -21,11 +23,15 @@ const (
 	roundInterval = 500 * time.Millisecond
 	// maintenanceTimeout ends an attempt that waits for an unavailable partition.
 	maintenanceTimeout = 5 * time.Minute
+	// maintenanceReportDelay is when the status begins to show that wait.
+	maintenanceReportDelay = 5 * time.Second
 	// cleanupInterval bounds how long a stale Coordinator's feed remains.
 	cleanupInterval = time.Minute
 	// maxBaseCount bounds the record. Forgetting a base only postpones its deletion.
 	maxBaseCount = 1000
 )
+
+var errWaitsForPartitions = errors.New(`it waits for an answer from every partition; see "handoffdb diagnose"`)
 
 // Coordinator drives the archive while its node leads the metadata partition.
 type Coordinator struct {
@@ -42,6 +48,7 @@ type Coordinator struct {
 	// prunedID is the highest generation before which the supervisor has pruned.
 	prunedID        int64
 	isMaintaining   atomic.Bool
+	generationError atomic.Pointer[string]
 	nextCleanupTime time.Duration
 	warnings        rate.Sometimes
 }
@@ -103,7 +110,7 @@ func (c *Coordinator) executeRound(ctx context.Context) error {
 		c.startMaintenance(cluster, status)
 	}
 	if !record.IsRunning || record.Generation == nil {
-		return nil
+		return c.storeGenerationError(ctx, cluster, status)
 	}
 	if c.supervisor == nil {
 		if c.supervisor, err = startSupervisor(ctx, cluster, c.Logger, c.NodeID, status); err != nil {
@@ -118,6 +125,9 @@ func (c *Coordinator) startMaintenance(cluster *admin.Admin, status *admin.Backu
 	record := status.Record
 	isBaseDue := status.HasCurrentBase() && record.BaseInterval > 0 && getArchivedTime(status)-status.GetLastBase().Timestamp >= record.BaseInterval
 	needsGeneration := record.IsRunning && (record.Generation == nil || isBaseDue)
+	if !needsGeneration {
+		c.generationError.Store(nil)
+	}
 	if !needsGeneration && c.Clock.GetMonotonicTime() < c.nextCleanupTime || c.isMaintaining.Swap(true) {
 		return
 	}
@@ -126,14 +136,38 @@ func (c *Coordinator) startMaintenance(cluster *admin.Admin, status *admin.Backu
 		defer c.isMaintaining.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), maintenanceTimeout)
 		defer cancel()
+		waitTimer := time.AfterFunc(maintenanceReportDelay, func() { c.recordGenerationError(errWaitsForPartitions) })
+		defer waitTimer.Stop()
 		err := deleteUnusedFeeds(ctx, cluster)
 		if needsGeneration {
 			err = errors.Join(err, startGeneration(ctx, cluster, status))
 		}
 		if err != nil {
+			c.recordGenerationError(err)
 			c.warnAboutFailure(err)
 		}
 	}()
+}
+
+// recordGenerationError lasts until a round in which no generation is due.
+func (c *Coordinator) recordGenerationError(err error) {
+	c.generationError.Store(new(tasks.FormatError(fmt.Errorf("cannot start a base copy: %w", err))))
+}
+
+func (c *Coordinator) getGenerationError() string {
+	return *cmp.Or(c.generationError.Load(), new(""))
+}
+
+// storeGenerationError is for an archive without a generation, which has no other progress.
+func (c *Coordinator) storeGenerationError(ctx context.Context, cluster *admin.Admin, status *admin.BackupStatus) error {
+	text, progress := c.getGenerationError(), &api.ArchiveProgress{}
+	if text == status.GenerationError {
+		return nil
+	}
+	return cluster.UpdateMessage(ctx, admin.ArchiveProgressKey, progress, func() error {
+		progress.GenerationError = text
+		return nil
+	})
 }
 
 // storeProgress also takes the steps that follow from it.
@@ -141,7 +175,8 @@ func (c *Coordinator) storeProgress(ctx context.Context, cluster *admin.Admin, s
 	var interruption error
 	status.Shards, interruption = c.supervisor.getProgress()
 	record := status.Record
-	if err := storeMessage(ctx, cluster, admin.ArchiveProgressKey, &api.ArchiveProgress{GenerationId: record.Generation.Id, Shards: status.Shards}); err != nil {
+	progress := &api.ArchiveProgress{GenerationId: record.Generation.Id, Shards: status.Shards, GenerationError: c.getGenerationError()}
+	if err := storeMessage(ctx, cluster, admin.ArchiveProgressKey, progress); err != nil {
 		return err
 	}
 	if base := findCompleteBase(&status); base != nil && !status.HasCurrentBase() {

@@ -25,6 +25,8 @@ const (
 
 func newFeedName() string { return api.ArchiveFeedPrefix + rand.Text() }
 
+func isArchiveFeed(feed *api.Feed) bool { return strings.HasPrefix(feed.Name, api.ArchiveFeedPrefix) }
+
 // updateRecord applies change unless the record has another feed or generation than expected.
 func updateRecord(ctx context.Context, cluster *admin.Admin, expected *api.ArchiveRecord, change func(*api.ArchiveRecord)) error {
 	record := &api.ArchiveRecord{}
@@ -102,7 +104,7 @@ func deleteUnusedFeeds(ctx context.Context, cluster *admin.Admin) error {
 		err = cluster.ReadMessage(ctx, admin.ArchiveKey, record)
 	}
 	for _, feed := range catalog.GetFeeds() {
-		if err == nil && strings.HasPrefix(feed.Name, api.ArchiveFeedPrefix) && feed.Name != record.FeedName {
+		if err == nil && isArchiveFeed(feed) && feed.Name != record.FeedName {
 			if err = feedclient.DeleteFeed(ctx, cluster.GetRouter(), feed.Name); errors.Is(err, feedclient.ErrNotFound) {
 				err = nil
 			}

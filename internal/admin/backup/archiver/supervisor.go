@@ -3,6 +3,7 @@ package archiver
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	nodeTimeout = 1500 * time.Millisecond
 	// stallTimeout is the same for a task that does not advance. slowStallTimeout is that of batch work.
 	stallTimeout, slowStallTimeout = 2500 * time.Millisecond, 10 * time.Second
+	// maxPruneFailures lets a deletion try other nodes.
+	maxPruneFailures = 3
 	// maxCheckpointRate bounds the incomplete base copies that all shards together store per second. Those
 	// are commits of the metadata partition's leader, whose own base tasks would otherwise yield to them.
 	maxCheckpointRate, maxCheckpointBurst = busyCommitRate / 5, 8
@@ -260,12 +263,18 @@ func (s *supervisor) runBaseTask(shard uint32) {
 // pruneGenerations deletes those before base, in the background.
 func (s *supervisor) pruneGenerations(base *api.CompleteBase) {
 	go func() {
+		failureCount := 0
 		err := s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
-			ID: fmt.Sprintf("prune/%d", base.GenerationId), Index: s.localIndex,
+			ID: fmt.Sprintf("prune/%d", base.GenerationId), Index: s.localIndex, StallTimeout: slowStallTimeout,
 			NewSpec: func() *api.BackupTaskSpec {
 				return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Prune{Prune: base}}
 			},
-			HandleFailure: func(error) bool { return false },
+			HandleFailure: func(err error) bool {
+				if !errors.Is(err, tasks.ErrStalled) {
+					failureCount++
+				}
+				return failureCount < maxPruneFailures
+			},
 		})
 		if err != nil && s.ctx.Err() == nil {
 			s.logger.Warn("old generations stay in the archive until its next base copy", "error", err)
