@@ -9,3 +9,9 @@
 **Fix.** No surviving disk knows the destination, so the cluster cannot continue by itself, wherever the record were copied. The report of every recovery that may lose metadata, and the manual, now tell the operator to repeat the start with its flags. That costs nothing.
 
 **Test.** `TestReportAsksToRestartArchiveAfterLossOfMetadata`.
+
+**Why no fix is possible.** Take two runs in which node 1 is down from the same instant, and the other two then lose their disks. In one an archive starts meanwhile, and in the other none does. Node 1 has the same disk in both, so the recovered cluster behaves alike in both. Only a `start` that waits for every node would differ, and that could not begin an archive beside one dead node, when it is needed most.
+
+In a larger cluster, other nodes could keep the settings of their tasks on disk. But a node that has missed a `stop`, or a change of the destination or key, has the same disk as one whose cluster has lost the start. Resuming from it could send all rows to a destination that the operator has given up.
+
+The alert `HandoffDBBackupIsOld` fires an hour after the recovery, or two days after an earlier backup. `TestKnownIssueRecoveryLosesStartOfArchive` in `e2e` expects the ended archive.

@@ -1,6 +1,6 @@
 # Ten seconds of status 503 ended a restore
 
-**Found by** a model tester, on real processes. Reading then showed that a restore's task never left a node whose mount hung.
+**Found by** a model tester, on real processes. Reading and another tester then showed that a restore's task never left a node whose mount hung, or that was cut off from a partition.
 
 **Cause.** A request had three attempts, and a task four, all within about five seconds. A restore's tasks had no stall timeout.
 
