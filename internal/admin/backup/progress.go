@@ -27,20 +27,18 @@ type Options struct {
 
 // Progress is the state of a running operation. It is safe for concurrent use.
 type Progress struct {
-	phase   atomic.Pointer[phase]
-	failure atomic.Pointer[failure]
+	phase atomic.Pointer[phase]
+	// failure is a recent one after which the operation continues.
+	failure atomic.Pointer[error]
 }
 
 // failureDisplayPeriod outlasts the pause between two failures of one wait.
 const failureDisplayPeriod = 30 * time.Second
 
-// failure is one after which the operation continues.
-type failure struct {
-	err  error
-	time time.Time
+func (p *Progress) recordFailure(err error) {
+	p.failure.Store(&err)
+	time.AfterFunc(failureDisplayPeriod, func() { p.failure.CompareAndSwap(&err, nil) })
 }
-
-func (p *Progress) recordFailure(err error) { p.failure.Store(&failure{err, time.Now()}) }
 
 // phase is one pass over all data files.
 type phase struct {
@@ -64,8 +62,8 @@ func (p *Progress) Write(data []byte) (int, error) {
 func (p *Progress) addBytes(byteCount int64) { p.phase.Load().doneBytes.Add(byteCount) }
 
 func (p *Progress) String() string {
-	if last := p.failure.Load(); last != nil && time.Since(last.time) < failureDisplayPeriod {
-		return fmt.Sprintf("%s; retrying after %q", p.describePhase(), last.err)
+	if last := p.failure.Load(); last != nil {
+		return fmt.Sprintf("%s; retrying after %q", p.describePhase(), *last)
 	}
 	return p.describePhase()
 }

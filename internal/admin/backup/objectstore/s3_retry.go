@@ -28,7 +28,7 @@ func WithRetries(ctx context.Context, handleFailure func(error)) context.Context
 // repeatRead calls attempt once, or in a context of WithRetries until it succeeds.
 func (s *s3Store) repeatRead(ctx context.Context, attempt func() error) error {
 	handleFailure, hasRetries := ctx.Value(retryKey{}).(func(error))
-	startTime := time.Now()
+	var timeout <-chan time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()
 		if err == nil {
@@ -36,13 +36,15 @@ func (s *s3Store) repeatRead(ctx context.Context, attempt func() error) error {
 		}
 		if err == nil || !hasRetries || ctx.Err() != nil || !s.isTemporary(err) {
 			return err
-		} else if time.Since(startTime) > outageTimeout {
-			return fmt.Errorf("no progress for %v: %w", outageTimeout, err)
 		}
-		handleFailure(err)
+		if handleFailure(err); timeout == nil {
+			timeout = time.After(outageTimeout)
+		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		case <-timeout:
+			return fmt.Errorf("no progress for %v: %w", outageTimeout, err)
 		case <-time.After(delay):
 		}
 	}
