@@ -102,27 +102,33 @@ func isStandardOutput(path string) bool {
 // descriptorPathPattern matches the links to a file that the shell has opened, perhaps for appending.
 var descriptorPathPattern = regexp.MustCompile(`^/(dev|proc/\d+(/task/\d+)?)/fd/\d+$`)
 
-// namesDescriptor reports whether path is, or links to, one of descriptorPathPattern.
-func namesDescriptor(path string) bool {
+// resolveLinks returns the absolute path of the file that path names, which may be absent, or one of
+// descriptorPathPattern. It joins no unresolved paths, since ".." after a link is not the link's directory.
+func resolveLinks(path string) (string, error) {
 	const maxLinkCount = 40
-	for range maxLinkCount {
-		directory, name := filepath.Split(path)
-		directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
-		if err != nil {
+	directory, err := os.Getwd()
+	if filepath.IsAbs(path) {
+		err = nil
+	}
+	for count := 0; err == nil; count++ {
+		if count == maxLinkCount {
+			return "", fmt.Errorf("%s follows over %d symbolic links", path, maxLinkCount)
+		}
+		if !filepath.IsAbs(path) {
+			path = directory + string(filepath.Separator) + path
+		}
+		parent, name := filepath.Split(path)
+		if directory, err = filepath.EvalSymlinks(parent); err != nil {
 			break
 		}
-		if path, err = filepath.Abs(filepath.Join(directory, name)); err == nil && descriptorPathPattern.MatchString(path) {
-			return true
-		}
+		path = filepath.Join(directory, name)
 		target, err := os.Readlink(path)
-		if err != nil {
+		if err != nil || descriptorPathPattern.MatchString(path) {
 			break
-		} else if !filepath.IsAbs(target) {
-			target = filepath.Join(filepath.Dir(path), target)
 		}
 		path = target
 	}
-	return false
+	return path, err
 }
 
 // writeOutput replaces a regular file atomically, also through a symbolic link, and streams to anything else.
@@ -130,13 +136,12 @@ func writeOutput(ctx context.Context, path string, writeContent func(*os.File) e
 	if path == standardStreamPath {
 		return writeContent(os.Stdout)
 	}
-	if !namesDescriptor(path) {
-		if target, err := filepath.EvalSymlinks(path); err == nil {
-			path = target
-		}
-		if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
-			return atomicfile.WriteWith(path, 0o600, writeContent)
-		}
+	path, err := resolveLinks(path)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Lstat(path); !descriptorPathPattern.MatchString(path) && (err != nil || info.Mode().IsRegular()) {
+		return atomicfile.WriteWith(path, 0o600, writeContent)
 	}
 	file, err := interruptible.OpenFile(ctx, path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {

@@ -1,6 +1,6 @@
 # A blocked file made commands ignore a signal, and kept canceled tasks alive
 
-**Found by** reading, for the rule that every long command can be interrupted.
+**Found by** reading, for the rule that every long command can be interrupted, and for pipes also by a model tester.
 
 **Symptom.** `import` from a silent pipe, `export` into a full one, and `backup create`, `verify` and `restore` on a mount without its server ignored the first signal. The second ended them with their snapshot open and their sort files in the temporary directory. On a node, a base task that had moved away kept renewing its snapshot, so its partition retained overwritten rows until the mount returned.
 
