@@ -30,7 +30,7 @@ func newQueueFixture(t *testing.T) *fixture {
 // beginDetached returns a transaction whose next request is the first statement of a gateway's caller.
 func (f *fixture) beginDetached() *testTransaction {
 	t := f.begin()
-	t.header.Sequence, t.header.SkipsStatementMarker = 1<<api.StatementNumberShift-1, true
+	t.header.Sequence = 1<<api.StatementNumberShift - 1
 	return t
 }
 

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/handoffdb/handoffdb/client"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -22,22 +24,33 @@ var plantedLateStatementBugs = []plantedBug{
 }
 
 func runLateFirstStatementSeed(seed uint64, trace io.Writer) sim.Result {
-	return runCallerSeed(seed, trace, (*changedStatementRun).runTransactionWithoutMarker)
+	return runCallerSeed(seed, trace, (*changedStatementRun).runTransactionWithLateCopies)
 }
 
-// runTransactionWithoutMarker follows the rules for a caller, while a gateway executes late copies
-// of its first statement. After a failover, such a copy opens a context without the later statements.
-func (r *changedStatementRun) runTransactionWithoutMarker() {
-	id, firstToken, err := r.Store.BeginDetached(r.NewContext(), r.keys[0], nil, client.WithoutTokenReuseCheck())
+// runTransactionWithLateCopies follows the rules for a caller, while partition 3 gets late copies of its first
+// statement. It is not the home, so after its failover such a copy opens a context without the later statements.
+func (r *changedStatementRun) runTransactionWithLateCopies() {
+	const partitionID = 3
+	r.TransferLeader(partitionID, r.LocatePartition(1).LeaderId%3+1)
+	id, token, err := r.Store.BeginDetached(r.NewContext(), r.keys[0], nil)
 	r.RequireSuccess("begin", err)
-	first := r.drawStatement("first")
-	r.token = firstToken
-	r.RequireSuccess("execute", r.executeStatement(r.Store, first, time.Minute))
+	r.token = token
+	var lateCopy *api.Request
+	filter := r.Network.AddFilter(false, func(p *sim.Packet) bool {
+		if request, _ := p.Message.(*api.Request); request.GetPartitionId() == partitionID && request.GetStatement() != nil {
+			lateCopy = proto.CloneOf(request)
+		}
+		return false
+	})
+	r.RequireSuccess("execute", r.executeStatement(r.Store, sim.NewPutsStatement("first", r.keys[len(r.keys)-1]), time.Minute))
+	r.Network.RemoveFilter(filter)
 	laterCount := r.DrawInt(0, 2)
 	for index := 0; index <= laterCount && err == nil; index++ {
-		r.changePartition()
+		if r.DrawBool(0.3) {
+			restartNode(r.Script, r.LocatePartition(partitionID).LeaderId)
+		}
 		if r.DrawBool(0.5) {
-			if _, _, err := r.gateways[1].ExecuteDetached(r.NewContext(), firstToken, first); err == nil && index > 0 {
+			if response, _ := r.CallNode(r.LocatePartition(partitionID).LeaderId, lateCopy); response.GetResult() != nil && index > 0 {
 				r.Counters["late_copies_after_later_statement"]++
 			}
 		}
