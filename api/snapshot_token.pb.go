@@ -36,9 +36,11 @@ type SnapshotToken struct {
 	// A ClusterIdentity, or empty at format version 1.
 	ClusterIdentity string `protobuf:"bytes,8,opt,name=cluster_identity,json=clusterIdentity,proto3" json:"cluster_identity,omitempty"`
 	// The token reads a named snapshot, and has no pins of its own.
-	IsNamed       bool `protobuf:"varint,680,opt,name=is_named,json=isNamed,proto3" json:"is_named,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsNamed bool `protobuf:"varint,680,opt,name=is_named,json=isNamed,proto3" json:"is_named,omitempty"`
+	// No copy of a pin is in transit, so closing the snapshot needs no fence. Nothing renews it.
+	HasAnsweredPins bool `protobuf:"varint,681,opt,name=has_answered_pins,json=hasAnsweredPins,proto3" json:"has_answered_pins,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotToken) Reset() {
@@ -134,11 +136,18 @@ func (x *SnapshotToken) GetIsNamed() bool {
 	return false
 }
 
+func (x *SnapshotToken) GetHasAnsweredPins() bool {
+	if x != nil {
+		return x.HasAnsweredPins
+	}
+	return false
+}
+
 var File_snapshot_token_proto protoreflect.FileDescriptor
 
 const file_snapshot_token_proto_rawDesc = "" +
 	"\n" +
-	"\x14snapshot_token.proto\x12\thandoffdb\"\x9e\x02\n" +
+	"\x14snapshot_token.proto\x12\thandoffdb\"\xcb\x02\n" +
 	"\rSnapshotToken\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\x12\x1c\n" +
@@ -151,7 +160,8 @@ const file_snapshot_token_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x10cluster_identity\x18\b \x01(\tR\x0fclusterIdentity\x12\x1a\n" +
-	"\bis_named\x18\xa8\x05 \x01(\bR\aisNamedB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
+	"\bis_named\x18\xa8\x05 \x01(\bR\aisNamed\x12+\n" +
+	"\x11has_answered_pins\x18\xa9\x05 \x01(\bR\x0fhasAnsweredPinsB$Z\"github.com/handoffdb/handoffdb/apib\x06proto3"
 
 var (
 	file_snapshot_token_proto_rawDescOnce sync.Once

@@ -50,6 +50,18 @@ func (m *SnapshotToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAnsweredPins {
+		i--
+		if m.HasAnsweredPins {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsNamed {
 		i--
 		if m.IsNamed {
@@ -152,6 +164,9 @@ func (m *SnapshotToken) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsNamed {
+		n += 3
+	}
+	if m.HasAnsweredPins {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -423,6 +438,26 @@ func (m *SnapshotToken) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNamed = bool(v != 0)
+		case 681:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAnsweredPins", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAnsweredPins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -702,6 +737,26 @@ func (m *SnapshotToken) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsNamed = bool(v != 0)
+		case 681:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAnsweredPins", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAnsweredPins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,7 +21,7 @@ func (c *Client) OpenDetachedSnapshot(ctx context.Context, start, end []byte, ti
 	}
 	state := &api.SnapshotToken{
 		SnapshotId: s.view.snapshotID, Timestamp: s.view.timestamp, Start: start, End: end,
-		TimeoutMs: api.ConvertToMilliseconds(timeout), ClusterIdentity: string(c.GetClusterIdentity()),
+		TimeoutMs: api.ConvertToMilliseconds(timeout), ClusterIdentity: string(c.GetClusterIdentity()), HasAnsweredPins: s.pins.IsAnswered(),
 	}
 	if len(s.pins.Spans) > 0 {
 		state.PinnedStart, state.PinnedEnd = s.pins.Spans[0].Start, s.pins.Spans[len(s.pins.Spans)-1].End
@@ -63,7 +63,9 @@ func (c *Client) CloseDetachedSnapshot(ctx context.Context, token SnapshotToken)
 	if s.pins.Spans, err = c.router.LookupRange(ctx, state.PinnedStart, state.PinnedEnd, 0); err != nil {
 		return convertResponseError(err)
 	}
-	s.pins.MarkShared()
+	if !state.HasAnsweredPins {
+		s.pins.MarkUnanswered()
+	}
 	s.Close()
 	return nil
 }

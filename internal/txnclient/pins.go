@@ -28,8 +28,11 @@ type Pins struct {
 	unansweredCount atomic.Int64
 }
 
-// MarkShared declares that another client may have a pin of the snapshot in transit.
-func (p *Pins) MarkShared() { p.unansweredCount.Add(1) }
+// MarkUnanswered declares that another client may have a pin of the snapshot in transit.
+func (p *Pins) MarkUnanswered() { p.unansweredCount.Add(1) }
+
+// IsAnswered reports whether no pin of the snapshot is in transit.
+func (p *Pins) IsAnswered() bool { return p.unansweredCount.Load() == 0 }
 
 // sendPins is router.VisitSpans for a pin or a renewal.
 func (p *Pins) sendPins(ctx context.Context, spans []*api.Descriptor, request *api.Request, callTimeout time.Duration, visit func(*router.Call) error) error {

@@ -100,7 +100,7 @@ func NewReleaser(cluster Cluster) *Releaser {
 // ReleasePins sends an Unpin to the partitions of pins, and repeats it. It does not block.
 func (r *Releaser) ReleasePins(pins *Pins) {
 	unpin, now := newUnpinRequest(pins.SnapshotID), r.cluster.Platform.GetMonotonicTime()
-	unpin.FencesPins = pins.unansweredCount.Load() > 0
+	unpin.FencesPins = !pins.IsAnswered()
 	for index, span := range pins.Spans {
 		r.cluster.Router.SendOneWayToRange(span.Start, span.End, unpin)
 		r.AddRelease(span, Release{

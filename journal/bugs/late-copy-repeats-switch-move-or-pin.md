@@ -4,8 +4,8 @@
 - **Symptom:** a copy moved a leader or a replica again after that had been undone. A copy of a `Pin` kept overwritten rows for a closed snapshot, until its timeout.
 - **Cause:** the requests only stated their goal.
 - **Fix for switches and moves:** the request has the term, or the descriptor's generation, of the sender's cached route. With another value, the leader changes nothing and answers with its route, and a sender that is still waiting repeats the request. That needs no format version.
-- **Fix for pins:** a client knows whether a copy of its pins is unanswered. Only then does its `Unpin` ask for a fence, and the partition stores the snapshot's ID, for the latest 128. A gateway always asks, since another may have renewed the snapshot. That needs format version 5. The flag is outside the `Unpin`, whose unknown fields a node of version 4 refuses.
+- **Fix for pins:** a client knows whether a copy of its pins is unanswered. Only then does its `Unpin` ask for a fence, and the partition stores the snapshot's ID, for the latest 128. A gateway [reads that from the token](gateway-closes-evict-pin-fences.md). That needs format version 5. The flag is outside the `Unpin`, whose unknown fields a node of version 4 refuses.
 - **Rejected:** storing every closed ID would turn the list over within milliseconds under many scans. A list in the leader's memory ends with a switch.
 - **Cost:** one more round trip for a switch or move with a stale route. Up to 1 KiB in the state of a partition with snapshots of a gateway.
-- **Not covered:** released commands and clients send no fence. A pin that is delayed past 128 fenced snapshots of its partition still takes effect, which can be a short time if gateways close many. A request that had no effect, because it was refused or had not arrived, can still have one in the same term or generation.
+- **Not covered:** released commands and clients send no fence. A pin that is delayed past 128 fenced snapshots of its partition still takes effect. A request that had no effect, because it was refused or had not arrived, can still have one in the same term or generation.
 - **Test:** `TestFencedCopySeeds`, with four planted bugs that take out the fences. It replaces two expected-failure tests, whose handwritten requests had no fence; it records those of the real client and command instead.
