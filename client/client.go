@@ -200,6 +200,16 @@ func (c *Client) Apply(ctx context.Context, operations ...Operation) error {
 	return c.Run(ctx, func(txn *Txn) error { return txn.Apply(ctx, operations...) })
 }
 
+// ApplyWithTimestamp is Apply, and also returns what Txn.GetCommitTimestamp does.
+func (c *Client) ApplyWithTimestamp(ctx context.Context, operations ...Operation) (timestamp int64, err error) {
+	err = c.Run(ctx, func(txn *Txn) error {
+		err := txn.Commit(ctx, operations...)
+		timestamp = txn.GetCommitTimestamp()
+		return err
+	})
+	return timestamp, err
+}
+
 // Put sets key to value in a transaction of its own.
 func (c *Client) Put(ctx context.Context, key, value []byte) error {
 	return c.Apply(ctx, Put(key, value))

@@ -49,6 +49,12 @@ var statusByState = map[api.TransactionState]Status{
 // GetStatus returns StatusCommitted, StatusAborted or StatusExpired. It aborts a
 // transaction that is still undecided, so a delayed commit cannot contradict it.
 func (c *Client) GetStatus(ctx context.Context, id TransactionID) (Status, error) {
+	status, _, err := c.GetStatusWithTimestamp(ctx, id)
+	return status, err
+}
+
+// GetStatusWithTimestamp is GetStatus. With StatusCommitted, it also returns what Txn.GetCommitTimestamp does.
+func (c *Client) GetStatusWithTimestamp(ctx context.Context, id TransactionID) (status Status, timestamp int64, err error) {
 	return c.queryStatus(ctx, id, true)
 }
 
@@ -56,23 +62,32 @@ func (c *Client) GetStatus(ctx context.Context, id TransactionID) (Status, error
 // StatusUndecided or StatusPrepared. A transaction that it reports as StatusExpired
 // may still commit, until GetStatus has reported that too.
 func (c *Client) Inspect(ctx context.Context, id TransactionID) (Status, error) {
+	status, _, err := c.InspectWithTimestamp(ctx, id)
+	return status, err
+}
+
+// InspectWithTimestamp is Inspect, with the timestamp of GetStatusWithTimestamp.
+func (c *Client) InspectWithTimestamp(ctx context.Context, id TransactionID) (status Status, timestamp int64, err error) {
 	return c.queryStatus(ctx, id, false)
 }
 
-func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool) (Status, error) {
+func (c *Client) queryStatus(ctx context.Context, id TransactionID, settle bool) (status Status, timestamp int64, err error) {
 	if id.HomePartitionID() == 0 {
-		return "", newInvalidError("transaction ID %s names no home partition", id)
+		return "", 0, newInvalidError("transaction ID %s names no home partition", id)
 	}
 	outcome, err := c.queryOutcome(ctx, id, settle, api.Permit_PERMIT_UNSPECIFIED, 0)
 	if errors.Is(err, router.ErrAbsentPartition) && c.mayHaveHadHome(ctx, id) {
-		return StatusExpired, nil
+		return StatusExpired, 0, nil
 	} else if err != nil {
-		return "", err
+		return "", 0, err
 	}
 	if outcome.MayLackRecord {
-		return StatusExpired, nil
+		return StatusExpired, 0, nil
 	}
-	return statusByState[outcome.State], nil
+	if outcome.IsCommitted() {
+		timestamp = outcome.Timestamp
+	}
+	return statusByState[outcome.State], timestamp, nil
 }
 
 // mayHaveHadHome reports whether the absent home of id may have existed in another cluster,

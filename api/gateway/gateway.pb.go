@@ -228,9 +228,7 @@ type BeginRequest struct {
 	// For a rerun: any token of the aborted attempt. The rerun inherits its age, and
 	// so eventually wins every lock conflict.
 	PreviousToken []byte `protobuf:"bytes,3,opt,name=previous_token,json=previousToken,proto3" json:"previous_token,omitempty"`
-	// Saves the first Execute a replication round. The caller must then never pass this call's token
-	// to a Commit or to a different Execute once it has sent an Execute. After a failover or a
-	// timeout, that mistake would commit without the earlier statements. Derived tokens inherit it.
+	// Has no effect. The cluster always detects a reuse of this call's token.
 	SkipTokenReuseCheck bool `protobuf:"varint,4,opt,name=skip_token_reuse_check,json=skipTokenReuseCheck,proto3" json:"skip_token_reuse_check,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1304,8 +1302,10 @@ func (x *GetStatusRequest) GetInspect() bool {
 }
 
 type GetStatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=handoffdb.gateway.v1.Status" json:"status,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=handoffdb.gateway.v1.Status" json:"status,omitempty"`
+	// With STATUS_COMMITTED: CommitResponse.timestamp. A gateway of format version 4 leaves it 0.
+	Timestamp     int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1345,13 @@ func (x *GetStatusResponse) GetStatus() Status {
 		return x.Status
 	}
 	return Status_STATUS_UNSPECIFIED
+}
+
+func (x *GetStatusResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
 }
 
 type GetRequest struct {
@@ -2612,9 +2619,10 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x1c.handoffdb.gateway.v1.StatusR\x06status\"S\n" +
 	"\x10GetStatusRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x18\n" +
-	"\ainspect\x18\x02 \x01(\bR\ainspect\"I\n" +
+	"\ainspect\x18\x02 \x01(\bR\ainspect\"g\n" +
 	"\x11GetStatusResponse\x124\n" +
-	"\x06status\x18\x01 \x01(\x0e2\x1c.handoffdb.gateway.v1.StatusR\x06status\"\x1e\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x1c.handoffdb.gateway.v1.StatusR\x06status\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"9\n" +

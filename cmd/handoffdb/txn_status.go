@@ -25,15 +25,19 @@ still undecided is aborted, so that the answer is final.`,
 				return err
 			}
 			return runWithClient(command, func(ctx context.Context, database *client.Client) error {
-				query := database.GetStatus
+				query := database.GetStatusWithTimestamp
 				if isInspecting {
-					query = database.Inspect
+					query = database.InspectWithTimestamp
 				}
-				status, err := query(ctx, id)
+				status, timestamp, err := query(ctx, id)
 				if err != nil {
 					return err
 				}
-				return printResult(command, map[string]client.Status{"status": status}, func(output io.Writer) { fmt.Fprintln(output, status) })
+				result := map[string]string{"status": string(status)}
+				if timestamp != 0 {
+					result["timestamp"] = formatTimestamp(timestamp)
+				}
+				return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, status) })
 			})
 		},
 	}

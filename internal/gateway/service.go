@@ -78,11 +78,8 @@ func (s *service) Begin(ctx context.Context, request *gatewayapi.BeginRequest) (
 	if err != nil {
 		return nil, err
 	}
-	options := []client.TxnOption{client.WithTimeout(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultTimeout))}
-	if request.SkipTokenReuseCheck {
-		options = append(options, client.WithoutTokenReuseCheck())
-	}
-	id, token, err := database.BeginDetached(router.WithRouteSource(ctx, s.getRoute), request.Key, request.PreviousToken, options...)
+	timeout := client.WithTimeout(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultTimeout))
+	id, token, err := database.BeginDetached(router.WithRouteSource(ctx, s.getRoute), request.Key, request.PreviousToken, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -159,12 +156,12 @@ func (s *service) GetStatus(ctx context.Context, request *gatewayapi.GetStatusRe
 	if err != nil {
 		return nil, err
 	}
-	query := database.GetStatus
+	query := database.GetStatusWithTimestamp
 	if request.Inspect {
-		query = database.Inspect
+		query = database.InspectWithTimestamp
 	}
-	outcome, err := query(ctx, id)
-	return &gatewayapi.GetStatusResponse{Status: statuses[outcome]}, err
+	outcome, timestamp, err := query(ctx, id)
+	return &gatewayapi.GetStatusResponse{Status: statuses[outcome], Timestamp: timestamp}, err
 }
 
 func (s *service) Get(ctx context.Context, request *gatewayapi.GetRequest) (*gatewayapi.GetResponse, error) {

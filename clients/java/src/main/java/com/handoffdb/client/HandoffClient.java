@@ -5,6 +5,7 @@ import handoffdb.gateway.v1.GatewayGrpc;
 import handoffdb.gateway.v1.GatewayOuterClass.GetRequest;
 import handoffdb.gateway.v1.GatewayOuterClass.GetResponse;
 import handoffdb.gateway.v1.GatewayOuterClass.GetStatusRequest;
+import handoffdb.gateway.v1.GatewayOuterClass.GetStatusResponse;
 import handoffdb.gateway.v1.GatewayOuterClass.OpenSnapshotRequest;
 import handoffdb.gateway.v1.GatewayOuterClass.ScanRequest;
 import handoffdb.gateway.v1.GatewayOuterClass.ScanResponse;
@@ -12,6 +13,7 @@ import io.grpc.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -191,19 +193,27 @@ public final class HandoffClient implements AutoCloseable {
 
   /** Returns a final status. It aborts an undecided transaction, so no late commit can follow. */
   public TransactionStatus getStatus(String transactionId) {
-    return queryStatus(transactionId, false);
+    return TransactionStatus.fromMessage(queryStatus(transactionId, false).getStatus());
   }
 
   /** Returns the status like {@link #getStatus}, but does not abort an undecided transaction. */
   public TransactionStatus inspectStatus(String transactionId) {
-    return queryStatus(transactionId, true);
+    return TransactionStatus.fromMessage(queryStatus(transactionId, true).getStatus());
   }
 
-  private TransactionStatus queryStatus(String transactionId, boolean inspect) {
+  /**
+   * Returns what {@link Transaction#getCommitTimestamp} does, for a transaction with writes whose
+   * status is {@code COMMITTED}. It is empty for any other status, and aborts nothing.
+   */
+  public OptionalLong getCommitTimestamp(String transactionId) {
+    long timestamp = queryStatus(transactionId, true).getTimestamp();
+    return timestamp == 0 ? OptionalLong.empty() : OptionalLong.of(timestamp);
+  }
+
+  private GetStatusResponse queryStatus(String transactionId, boolean inspect) {
     GetStatusRequest request =
         GetStatusRequest.newBuilder().setTransactionId(transactionId).setInspect(inspect).build();
-    return TransactionStatus.fromMessage(
-        executeRead(new UnaryRequest<>(GatewayGrpc.getGetStatusMethod(), request)).getStatus());
+    return executeRead(new UnaryRequest<>(GatewayGrpc.getGetStatusMethod(), request));
   }
 
   /** Closes the connections. Calls in progress fail, and open transactions time out. */

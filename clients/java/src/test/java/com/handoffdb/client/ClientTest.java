@@ -116,6 +116,18 @@ class ClientTest {
   }
 
   @Test
+  void statusQueryReturnsCommitTimestamp() {
+    try (Transaction transaction = client.beginTransaction()) {
+      transaction.put(copyFromUtf8("timestamped"), ONE);
+      transaction.get(copyFromUtf8("timestamped"));
+      assertTrue(client.getCommitTimestamp(transaction.getId()).isEmpty());
+      transaction.commit();
+      assertEquals(transaction.getCommitTimestamp(),
+          client.getCommitTimestamp(transaction.getId()).orElseThrow());
+    }
+  }
+
+  @Test
   void readsAndConditionsSeeBufferedWrites() {
     ByteString key = copyFromUtf8("buffered");
     try (Transaction transaction = client.beginTransaction()) {
