@@ -1968,8 +1968,8 @@ type TransactionHeader struct {
 	// The session whose RenewLease names the transaction as session_number, or 0.
 	SessionId     uint64 `protobuf:"fixed64,600,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	SessionNumber uint64 `protobuf:"varint,601,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
-	// From a detached transaction with TransactionToken.skips_reuse_check: the coordinator need not log
-	// a marker before the first statement. A leader of format version 3 logs it regardless.
+	// Sent and obeyed only by programs of format version 4, whose coordinator then logs no marker
+	// before a detached transaction's first statement.
 	SkipsStatementMarker bool `protobuf:"varint,602,opt,name=skips_statement_marker,json=skipsStatementMarker,proto3" json:"skips_statement_marker,omitempty"`
 	// With a Statement of a restricted certificate: the keys at which its rights change, in ascending order.
 	// The receiving node or the gateway sets them. An escalated lock covers no gap that contains one.

@@ -40,11 +40,8 @@ type TransactionToken struct {
 	HasUnsafeRecoveryTag bool `protobuf:"varint,17,opt,name=has_unsafe_recovery_tag,json=hasUnsafeRecoveryTag,proto3" json:"has_unsafe_recovery_tag,omitempty"`
 	// TransactionHeader.has_loss_counts. A gateway of format version 3 drops it, together with the counts.
 	HasLossCounts bool `protobuf:"varint,200,opt,name=has_loss_counts,json=hasLossCounts,proto3" json:"has_loss_counts,omitempty"`
-	// The caller sends no other request with the first token after a statement. A gateway of format
-	// version 3 drops the field, which restores the check.
-	SkipsReuseCheck bool `protobuf:"varint,201,opt,name=skips_reuse_check,json=skipsReuseCheck,proto3" json:"skips_reuse_check,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransactionToken) Reset() {
@@ -129,13 +126,6 @@ func (x *TransactionToken) GetHasUnsafeRecoveryTag() bool {
 func (x *TransactionToken) GetHasLossCounts() bool {
 	if x != nil {
 		return x.HasLossCounts
-	}
-	return false
-}
-
-func (x *TransactionToken) GetSkipsReuseCheck() bool {
-	if x != nil {
-		return x.SkipsReuseCheck
 	}
 	return false
 }
@@ -240,7 +230,7 @@ var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
 	"\n" +
-	"\vtoken.proto\x12\thandoffdb\"\xf2\x02\n" +
+	"\vtoken.proto\x12\thandoffdb\"\xcd\x02\n" +
 	"\x10TransactionToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
@@ -250,8 +240,7 @@ const file_token_proto_rawDesc = "" +
 	"\fparticipants\x18\x05 \x03(\v2\x1b.handoffdb.TokenParticipantR\fparticipants\x12)\n" +
 	"\x10cluster_identity\x18\x06 \x01(\tR\x0fclusterIdentity\x125\n" +
 	"\x17has_unsafe_recovery_tag\x18\x11 \x01(\bR\x14hasUnsafeRecoveryTag\x12'\n" +
-	"\x0fhas_loss_counts\x18\xc8\x01 \x01(\bR\rhasLossCounts\x12+\n" +
-	"\x11skips_reuse_check\x18\xc9\x01 \x01(\bR\x0fskipsReuseCheck\"\xfa\x01\n" +
+	"\x0fhas_loss_counts\x18\xc8\x01 \x01(\bR\rhasLossCountsJ\x06\b\xc9\x01\x10\xca\x01\"\xfa\x01\n" +
 	"\x10TokenParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12)\n" +
 	"\x10range_generation\x18\x02 \x01(\x04R\x0frangeGeneration\x12\x14\n" +

@@ -50,18 +50,6 @@ func (m *TransactionToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SkipsReuseCheck {
-		i--
-		if m.SkipsReuseCheck {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc8
-	}
 	if m.HasLossCounts {
 		i--
 		if m.HasLossCounts {
@@ -238,9 +226,6 @@ func (m *TransactionToken) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasLossCounts {
-		n += 3
-	}
-	if m.SkipsReuseCheck {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -506,26 +491,6 @@ func (m *TransactionToken) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLossCounts = bool(v != 0)
-		case 201:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SkipsReuseCheck", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SkipsReuseCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -980,26 +945,6 @@ func (m *TransactionToken) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLossCounts = bool(v != 0)
-		case 201:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SkipsReuseCheck", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SkipsReuseCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

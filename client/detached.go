@@ -53,8 +53,7 @@ func (c *Client) BeginDetached(ctx context.Context, key []byte, previous Token, 
 		}
 		t.priority = state.Priority
 	}
-	settings := c.applyOptions(options)
-	t.detachedTimeout, t.skipsTokenReuseCheck = settings.timeout, settings.skipsTokenReuseCheck
+	t.detachedTimeout = c.applyOptions(options).timeout
 	if _, err := t.ensureParticipant(ctx, key); err != nil {
 		return TransactionID{}, nil, err
 	}

@@ -248,7 +248,6 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 
 		AnsweredStatementNumber: p.answeredStatementNumber,
 		PermissionBoundaries:    t.permissionBoundaries,
-		SkipsStatementMarker:    t.skipsTokenReuseCheck,
 	}
 	return header
 }

@@ -9,7 +9,6 @@ type txnSettings struct {
 	timeout                        time.Duration
 	canRebuild, expiresWhenIdle    bool
 	renewsSnapshot, readsFollowers bool
-	skipsTokenReuseCheck           bool
 }
 
 // WithTimeout overrides Config.TransactionTimeout.
@@ -39,13 +38,8 @@ func WithFollowerReads() TxnOption {
 	return func(settings *txnSettings) { settings.readsFollowers = true }
 }
 
-// WithoutTokenReuseCheck saves the first ExecuteDetached a replication round. It applies only to
-// BeginDetached, whose token the caller must then never pass to a commit or to a different statement
-// once it has sent a statement. After a failover or a timeout, that mistake would commit without
-// the earlier statements.
-func WithoutTokenReuseCheck() TxnOption {
-	return func(settings *txnSettings) { settings.skipsTokenReuseCheck = true }
-}
+// WithoutTokenReuseCheck has no effect. The cluster always detects a reused token of BeginDetached.
+func WithoutTokenReuseCheck() TxnOption { return func(*txnSettings) {} }
 
 func (c *Client) applyOptions(options []TxnOption) txnSettings {
 	settings := txnSettings{timeout: c.config.TransactionTimeout, canRebuild: !c.config.DisableRebuild, expiresWhenIdle: true, renewsSnapshot: c.config.RenewSnapshots}

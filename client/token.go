@@ -47,7 +47,6 @@ func (e *foreignTokenError) Unwrap() error { return ErrOutcomeExpired }
 func (t *Txn) encodeToken() (Token, error) {
 	state := &api.TransactionToken{Id: t.id[:], Priority: t.priority, TimeoutMs: api.ConvertToMilliseconds(t.detachedTimeout), Sequence: t.sequence}
 	state.ClusterIdentity, state.HasUnsafeRecoveryTag, state.HasLossCounts = string(t.client.GetClusterIdentity()), t.hasUnsafeRecoveryTag, t.hasLossCounts
-	state.SkipsReuseCheck = t.skipsTokenReuseCheck
 	for _, p := range t.participants {
 		state.Participants = append(state.Participants, &api.TokenParticipant{
 			PartitionId: p.span.Id, RangeGeneration: p.span.RangeGeneration, Start: p.span.Start, End: p.span.End, Epoch: p.epoch,
@@ -83,7 +82,7 @@ func (c *Client) resumeTransaction(ctx context.Context, token Token) (*Txn, erro
 		client: c, id: TransactionID(state.Id), isIDRequested: true, priority: state.Priority, sequence: state.Sequence,
 		detachedTimeout: timeout, deadline: c.platform.GetMonotonicTime() + timeout, isStarted: state.Sequence > 0,
 	}
-	t.hasUnsafeRecoveryTag, t.hasLossCounts, t.skipsTokenReuseCheck = state.HasUnsafeRecoveryTag, state.HasLossCounts, state.SkipsReuseCheck
+	t.hasUnsafeRecoveryTag, t.hasLossCounts = state.HasUnsafeRecoveryTag, state.HasLossCounts
 	for _, p := range state.Participants {
 		span := &api.Descriptor{Id: p.PartitionId, RangeGeneration: p.RangeGeneration, Start: p.Start, End: p.End}
 		if err := c.confirmSpan(ctx, span); err != nil {

@@ -49,8 +49,6 @@ type Txn struct {
 	sessionNumber uint64
 	// detachedTimeout is the timeout of a detached transaction, and otherwise 0.
 	detachedTimeout time.Duration
-	// skipsTokenReuseCheck is set for a detached transaction with WithoutTokenReuseCheck.
-	skipsTokenReuseCheck bool
 	// permissionBoundaries are those of the gateway's caller.
 	permissionBoundaries [][]byte
 	// resultBytes is what the call of a detached transaction has read.

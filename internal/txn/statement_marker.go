@@ -10,9 +10,6 @@ import (
 // of a new transaction, which would commit without the earlier statements. The coordinator
 // therefore logs a marker before it executes the first statement.
 //
-// A caller that never reuses the token may skip the marker. A late copy of its first statement can
-// then open a context again, as on any other participant, but no later token has that epoch.
-//
 // A marker is the refusal of an ID that is derived from the transaction's. It is thus stored,
 // copied and purged as an outcome is, at every format version.
 
@@ -46,9 +43,6 @@ func (m *Manager) ensureStatementMarker(c *transaction, header *api.TransactionH
 	if c.ID.StartTime() < m.partition.State.ExpiryTimestamp {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return false
-	}
-	if header.SkipsStatementMarker {
-		return true
 	}
 	if m.isMarkerPending == nil {
 		m.isMarkerPending = make(map[api.TransactionID]bool)

@@ -46,9 +46,7 @@ final class GatewayTransaction {
     Route route = environment.routes().findRoute(key);
     if (route == null) {
       int timeoutMillis = (int) environment.transactionTimeout().toMillis();
-      // No token is reused: a statement either replaces it, or fails and so ends this object's use.
-      var request = BeginRequest.newBuilder()
-          .setKey(key).setTimeoutMs(timeoutMillis).setSkipTokenReuseCheck(true).build();
+      var request = BeginRequest.newBuilder().setKey(key).setTimeoutMs(timeoutMillis).build();
       route = environment.routes().addRoute(environment.executor()
           .executeRequest(new UnaryRequest<>(GatewayGrpc.getBeginMethod(), request), deadline));
     }
