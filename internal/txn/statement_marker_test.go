@@ -31,9 +31,9 @@ func TestFirstDetachedStatementSurvivesSwitchDuringItsMarker(t *testing.T) {
 	f.requireResult(f.send(request), "")
 }
 
-func TestFirstDetachedStatementCanSkipItsMarker(t *testing.T) {
+func TestFirstStatementOfEarlierGatewayCannotSkipItsMarker(t *testing.T) {
 	f := newFixture(t)
-	request, expectedIndex := f.begin().newFirstDetachedStatement(), f.Partition.State.AppliedIndex
+	request, expectedIndex := f.begin().newFirstDetachedStatement(), f.Partition.State.AppliedIndex+1
 	request.GetStatement().Header.SkipsStatementMarker = true
 	if f.requireResult(f.send(request), ""); f.Partition.State.AppliedIndex != expectedIndex {
 		t.Errorf("applied index is %d, expected %d", f.Partition.State.AppliedIndex, expectedIndex)

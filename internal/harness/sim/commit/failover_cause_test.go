@@ -127,7 +127,7 @@ func TestIdleExpiredTransactionStaysAbortedAfterFailover(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUncheckedTokenOfBeginOmitsStatementsAfterFailover(t *testing.T) {
+func TestTokenReuseCheckCannotBeSkipped(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
 		_, token, err := s.Store.BeginDetached(s.NewContext(), sim.SecondKey, nil, client.WithoutTokenReuseCheck())
@@ -136,6 +136,7 @@ func TestKnownIssueUncheckedTokenOfBeginOmitsStatementsAfterFailover(t *testing.
 		s.RequireSuccess("execute", err)
 		failOverSecondPartition(s)
 		err = s.Store.CommitDetached(s.NewContext(), token, client.Put([]byte("z"), []byte("credit")))
-		s.ExpectKnownIssue(err == nil, err)
+		s.Require(errors.Is(err, client.ErrContextLost), "Commit returned %v, expected a lost context", err)
+		s.RequireValue(s.Store, []byte("z"), "")
 	})
 }
