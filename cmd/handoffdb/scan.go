@@ -36,7 +36,7 @@ locks. An empty END is the end of the key space.`,
 				}
 				options = append(options, client.WithFollowerReads())
 			}
-			printer := rowPrinter{output: bufio.NewWriter(command.OutOrStdout())}
+			printer := rowPrinter{output: bufio.NewWriterSize(command.OutOrStdout(), 64<<10)}
 			err = runConnected(command, client.Connect, func(ctx context.Context, database *client.Client) error {
 				if command.Flags().Changed("snapshot") {
 					snapshot, err := database.OpenNamedSnapshot(ctx, snapshotName, start, end, options...)
