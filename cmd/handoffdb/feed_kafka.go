@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -54,7 +55,11 @@ Consumers must use isolation.level=read_committed.`,
 				}
 				defer sink.Close()
 				options.Cursor = sink.Cursor
-				return sink.CopyEvents(command.Context(), readFeedWithTimeout(command.Context(), database, arguments[0], options))
+				err = sink.CopyEvents(command.Context(), readFeedWithTimeout(command.Context(), database, arguments[0], options))
+				if errors.Is(err, client.ErrFeedExpired) || errors.Is(err, client.ErrFeedInterrupted) {
+					return fmt.Errorf("%w; topic %q cannot continue without a gap, so use a new --topic with --initial-scan", err, config.Topic)
+				}
+				return err
 			})
 		},
 	}
