@@ -19,7 +19,9 @@ const catalogTimeout = 3 * time.Second
 type catalog struct {
 	backups *admin.BackupStatus
 	feeds   []*api.Feed
-	err     error
+	// err is that of the latest poll. backups is then from the last successful one, which began at pollTime.
+	err      error
+	pollTime time.Time
 }
 
 // backupView holds ages by the clamped clock of the serving node.
@@ -34,7 +36,7 @@ type backupView struct {
 
 type feedView struct {
 	Name string `json:"name"`
-	// LagMilliseconds is that of the slowest reader during the last 5 to 10 seconds, or nil without a reader.
+	// LagMilliseconds is that of the slowest reader during the last 5 to 10 seconds, or nil without a read.
 	LagMilliseconds *float64 `json:"lag_ms"`
 }
 
@@ -42,7 +44,7 @@ type feedView struct {
 func (c *console) pollCatalog(overview *admin.Overview) {
 	ctx, cancel := context.WithTimeout(context.Background(), catalogTimeout)
 	defer cancel()
-	var result catalog
+	result := catalog{pollTime: time.Now()}
 	cluster, err := c.getCluster(ctx)
 	if err == nil {
 		result.backups, err = cluster.GetBackupStatus(ctx)
@@ -52,11 +54,11 @@ func (c *console) pollCatalog(overview *admin.Overview) {
 	}) {
 		result.feeds, err = cluster.ListFeeds(ctx)
 	}
-	if err != nil {
-		result = catalog{err: err}
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err != nil {
+		result = catalog{backups: c.model.catalog.backups, pollTime: c.model.catalog.pollTime, err: err}
+	}
 	c.model.catalog, c.isPollingCatalog = result, false
 }
 
@@ -64,6 +66,9 @@ func (c *console) pollCatalog(overview *admin.Overview) {
 func (c catalog) getBackupView() *backupView {
 	if c.backups == nil {
 		return nil
+	}
+	if c.err != nil {
+		return c.getOutdatedBackupView()
 	}
 	result := &backupView{IsArchiving: c.backups.Record.IsRunning}
 	if c.backups.LastBackupTimestamp != 0 {
@@ -75,6 +80,14 @@ func (c catalog) getBackupView() *backupView {
 		}
 	}
 	return result
+}
+
+// getOutdatedBackupView has only the age, as an upper bound, since a later backup may be unknown.
+func (c catalog) getOutdatedBackupView() *backupView {
+	if c.backups.LastBackupTimestamp == 0 {
+		return nil
+	}
+	return &backupView{AgeSeconds: new((c.backups.GetBackupAge() + time.Since(c.pollTime)).Seconds())}
 }
 
 // listFeedViews omits the feeds of the archive, whose lag is in its backupView.

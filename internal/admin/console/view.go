@@ -70,7 +70,8 @@ type view struct {
 	BusiestPartition *partitionView    `json:"busiest_partition"`
 	BusiestKey       *keyView          `json:"busiest_key"`
 	RequestedKey     *requestedKeyView `json:"requested_key"`
-	// Backup is nil, and Feeds is empty, until the metadata partition has answered. CatalogError then says why it has not.
+	// Backup is nil, and Feeds is empty, until the metadata partition has answered. While CatalogError says why it does not,
+	// Backup has at most the age of the last known one.
 	Backup       *backupView              `json:"backup"`
 	Feeds        []feedView               `json:"feeds"`
 	CatalogError string                   `json:"catalog_error"`

@@ -73,7 +73,7 @@ function describeArchive({ archiving, archive_lag_s: lag, archive_error: error }
 }
 
 /** @type {(feed: FeedView) => string} */
-const describeFeed = ({ name, lag_ms: lag }) => `${name}: ${lag === null ? "no reader" : lag < 10_000 ? formatLatency(lag) : formatAge(lag / 1000)}`;
+const describeFeed = ({ name, lag_ms: lag }) => `${name}: ${lag === null ? "not read in the last 5 s" : lag < 10_000 ? formatLatency(lag) : formatAge(lag / 1000)}`;
 
 /**
  * @param {View} view
@@ -81,10 +81,11 @@ const describeFeed = ({ name, lag_ms: lag }) => `${name}: ${lag === null ? "no r
  */
 function renderBackups({ backup, feeds, catalog_error: error }) {
   const reason = error ? `the metadata partition does not answer: ${error}` : "loading";
+  const isCurrent = backup !== null && !error;
   updateChildren(getElement("backups"), [
-    createCard("backup", "Last backup", !backup ? "–" : backup.age_s === null ? "never" : `${formatAge(backup.age_s)} ago`,
-      backup ? describeArchive(backup) : reason, Boolean(backup?.archive_error)),
-    createCard("feeds", "Feeds, with the lag of their slowest readers", backup ? formatCount(feeds.length) : "–", backup ? feeds.map(describeFeed).join("\n") : reason),
+    createCard("backup", "Last backup", !backup ? "–" : backup.age_s === null ? "never" : `${error ? "≤ " : ""}${formatAge(backup.age_s)} ago`,
+      isCurrent ? describeArchive(backup) : reason, Boolean(backup?.archive_error)),
+    createCard("feeds", "Feeds, with the lag of their slowest readers", isCurrent ? formatCount(feeds.length) : "–", isCurrent ? feeds.map(describeFeed).join("\n") : reason),
   ]);
 }
 
