@@ -68,12 +68,12 @@ func TestConsoleShowsLastBackupAndLagOfEachFeed(t *testing.T) {
 	reader := c.newCommand("feed", "read", "ledger")
 	c.requireSuccess(reader.Start())
 	defer func() { _, _ = reader.Process.Kill(), reader.Wait() }()
-	page.waitForText("#feeds-card", `2\s+ledger: [\d.]+ [µm]?s\s+unread: no reader$`)
+	page.waitForText("#feeds-card", `2\s+ledger: [\d.]+ [µm]?s\s+unread: not read in the last 5 s$`)
 	page.setViewportWidth(360)
 	require.Equal(t, true, page.evaluateScript(`document.documentElement.scrollWidth <= innerWidth`))
 
 	c.requireSuccess(errors.Join(c.Kill(2), c.Kill(3)))
-	page.waitForText("#backup-card", `–\s+the metadata partition does not answer`)
+	page.waitForText("#backup-card", `≤ \d+ (s|min) ago\s+the metadata partition does not answer`)
 	page.waitForText("#feeds-card", `–\s+the metadata partition does not answer`)
 	require.Empty(t, page.errors)
 }
