@@ -60,11 +60,12 @@ func readRevocationLists(directory string, authorities []*x509.Certificate) (lis
 
 // isListIssuer prefers the key ID. The name would also match the successor of a replaced authority,
 // and a list with a damaged name would match none, and so revoke nothing without an error.
+// Without a key ID, only its date tells a predecessor's list from a damaged one.
 func isListIssuer(authority *x509.Certificate, list *x509.RevocationList) bool {
 	if len(authority.SubjectKeyId) > 0 && len(list.AuthorityKeyId) > 0 {
 		return bytes.Equal(authority.SubjectKeyId, list.AuthorityKeyId)
 	}
-	return bytes.Equal(authority.RawSubject, list.RawIssuer)
+	return bytes.Equal(authority.RawSubject, list.RawIssuer) && !list.ThisUpdate.Before(authority.NotBefore)
 }
 
 // checkListSignature fails if some of authorities match list's issuer, and none has signed it.

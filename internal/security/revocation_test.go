@@ -89,3 +89,19 @@ func TestKnownIssueRevocationListWithoutKeyIDIsMatchedByName(t *testing.T) {
 	lists[0].AuthorityKeyId = nil
 	require.Error(t, checkListSignature(lists[0], authorities[1:]), "expected the known issue; once it is fixed, require success, and remove it from README.md")
 }
+
+func TestRevocationListWithoutKeyIDIsNotMatchedToLaterAuthority(t *testing.T) {
+	directory := createAuthority(t)
+	_, authorities, err := readCertificates(filepath.Join(directory, authorityFile))
+	require.NoError(t, err)
+	_, err = RevokeCertificates(directory, []*big.Int{big.NewInt(1)})
+	require.NoError(t, err)
+	lists, err := readRevocationLists(directory, authorities)
+	require.NoError(t, err)
+	_, successors, err := readCertificates(filepath.Join(createAuthority(t), authorityFile))
+	require.NoError(t, err)
+	lists[0].AuthorityKeyId, successors[0].RawSubject, successors[0].NotBefore = nil, authorities[0].RawSubject, lists[0].ThisUpdate.Add(time.Second)
+	require.NoError(t, checkListSignature(lists[0], successors))
+	lists[0].RawTBSRevocationList[len(lists[0].RawTBSRevocationList)-1]++
+	require.Error(t, checkListSignature(lists[0], authorities), "damaged list")
+}
