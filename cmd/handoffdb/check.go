@@ -62,7 +62,14 @@ status is 0 only if all replicas answer and agree. Only an explicit --timeout li
 
 func checkReplicas(ctx context.Context, command *cobra.Command, checker replicacheck.Checker, partitionIDs []uint64) (err error) {
 	summary, reportTime := checkSummary{Failures: []replicacheck.Result{}}, time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var denial error
 	addResult := func(result replicacheck.Result) {
+		if denial = cmp.Or(denial, result.Denial); denial != nil {
+			cancel()
+			return
+		}
 		summary.PartitionCount++
 		if summary.ByteCount += result.ByteCount; len(result.Problems) > 0 {
 			summary.Failures = append(summary.Failures, result)
@@ -77,6 +84,9 @@ func checkReplicas(ctx context.Context, command *cobra.Command, checker replicac
 	}
 	if len(partitionIDs) == 0 {
 		err = checker.CheckAll(ctx, addResult)
+	}
+	if denial != nil {
+		return denial
 	}
 	// An interrupted check still prints what it has found.
 	if err == nil && len(summary.Failures) > 0 {

@@ -6,7 +6,6 @@
 package replicacheck
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -87,9 +86,12 @@ func (c Checker) checkConcurrently(ctx context.Context, partitionIDs []uint64, t
 
 // CheckPartition compares all voters and learners of one partition.
 func (c Checker) CheckPartition(ctx context.Context, partitionID uint64) Result {
-	for attempt := 1; ; attempt++ {
+	for attempt := 1; ; {
 		result, isRepeatable := c.attemptCheck(ctx, partitionID, attempt == attemptCount)
-		if !isRepeatable || result.HasFault() || attempt == attemptCount || platform.FromContext(ctx).Sleep(ctx, retryDelay) != nil {
+		if !result.isBusy {
+			attempt++
+		}
+		if !isRepeatable || result.HasFault() || attempt > attemptCount || platform.FromContext(ctx).Sleep(ctx, retryDelay) != nil {
 			return result
 		}
 	}
@@ -110,8 +112,13 @@ func (c Checker) attemptCheck(ctx context.Context, partitionID uint64, isLast bo
 		_, err := c.getDigest(ctx, nodeIDs[index], request, false)
 		return err
 	})
-	if err := cmp.Or(errs...); err != nil && !isLast {
-		return newUncheckedResult(partitionID, err), true
+	for _, err := range errs {
+		if err == nil {
+			continue
+		}
+		if result := newUncheckedResult(partitionID, err); !isLast || result.isBusy || result.Denial != nil {
+			return result, result.Denial == nil
+		}
 	}
 	logRequest := &api.Request{PartitionId: partitionID, Body: &api.Request_LogCheck{LogCheck: &api.LogCheck{CheckId: request.CheckId}}}
 	if _, err := c.Cluster.GetRouter().Call(leaderContext, logRequest, 0); err != nil {

@@ -2,12 +2,14 @@ package replicacheck
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/router"
 )
 
 // Kind classifies a Problem.
@@ -39,6 +41,11 @@ type Result struct {
 	// ByteCount is the sum over the replicas.
 	ByteCount uint64    `json:"bytes"`
 	Problems  []Problem `json:"problems"`
+	// Denial is set if the caller's certificate may not check replicas, which says nothing about the partition.
+	Denial error `json:"-"`
+
+	// isBusy is set if a replica has refused the check until others end.
+	isBusy bool
 }
 
 // HasFault reports whether a replica needs a repair.
@@ -47,7 +54,13 @@ func (r Result) HasFault() bool {
 }
 
 func newUncheckedResult(partitionID uint64, err error) Result {
-	return Result{PartitionID: partitionID, Problems: []Problem{{Kind: KindUnchecked, Detail: err.Error()}}}
+	result := Result{PartitionID: partitionID, Problems: []Problem{{Kind: KindUnchecked, Detail: err.Error()}}}
+	if refusal, isRefused := errors.AsType[*router.ResponseError](err); isRefused {
+		if result.isBusy = refusal.IsLimitReached; refusal.Code == api.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+			result.Denial = err
+		}
+	}
+	return result
 }
 
 // replicaAnswer has either a complete digest or an error.

@@ -76,7 +76,9 @@ func (s *Service) HandleRequest(request *api.GetDigest, respond func(*api.Respon
 	c := s.checks[key]
 	if c == nil {
 		if len(s.checks) >= maxCheckCount && !s.evictIdleChecks() {
-			respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the event loop of partition %d has %d checks in progress", key.partitionID, maxCheckCount))
+			refusal := api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the event loop of partition %d has %d checks in progress", key.partitionID, maxCheckCount)
+			refusal.Error.LimitReached = true
+			respond(refusal)
 			return
 		}
 		c = &check{bytesPerSecond: max(request.BytesPerSecond, minBytesPerSecond), digest: &api.ReplicaDigest{}}
