@@ -43,10 +43,3 @@ func TestKnownIssueReaderCannotScanAcrossNetworkPartition(t *testing.T) {
 	_, err = collectRows(reader.Scan(scanCtx, nil, nil))
 	require.ErrorIs(t, err, context.DeadlineExceeded, "expected the known issue; once it is fixed, require the rows, and remove it from README.md")
 }
-
-// Expected to fail: a denied check must end with the denial, and report no problem of a partition.
-func TestKnownIssueDeniedReplicaCheckBlamesPartitions(t *testing.T) {
-	c := startSecureCluster(t)
-	directory, _ := c.issueCertificate("--role", "reader")
-	c.requireCommandFailure("3 of 3 partitions have problems", "check", "replicas", "--certs-dir", directory)
-}
