@@ -8,10 +8,10 @@ var knownIssues = []knownIssue{
 	{name: "named-snapshot-delays-payments", reason: `BUG: the slowest payment took`},
 	// The fault model of docs/failures.md has this case.
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
-	{name: "deletes-exhaust-small-disks", reason: `BUG: a node has too little space to flush`, isIntermittent: true},
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`, cpuCount: 2},
 
 	{name: "short-s3-outage-ends-restore", isFixed: true, cpuCount: 2},
+	{name: "deletes-exhaust-small-disks", isFixed: true},
 	{name: "s3-base-copy-uses-reserve", isFixed: true},
 	{name: "authority-replacement-stalls-archive", isFixed: true, cpuCount: 2},
 	{name: "blocked-mount-stalls-archive", isFixed: true, cpuCount: 2},

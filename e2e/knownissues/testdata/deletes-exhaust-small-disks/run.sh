@@ -14,8 +14,8 @@ sleep 1
 "$HANDOFFDB_BINARY" cluster init --endpoints "${endpoints[0]}" >/dev/null || exit 2
 timeout 90 "$WORK_DIRECTORY/driver" "${endpoints[@]}"
 exited_node_count=$(grep -l 'fatal error.*no space left on device' "$WORK_DIRECTORY"/node?.log | wc -l)
-echo "$exited_node_count nodes have exited for lack of space, expected at most 1"
-((exited_node_count <= 1)) || exit 2
+echo "$exited_node_count nodes have exited for lack of space, expected 0"
+((exited_node_count == 0)) || exit 1
 for _ in {1..20}; do
 	full_disk_count=$(df -m --output=avail "$WORK_DIRECTORY"/disk? | awk 'NR > 1 && $1 < 16' | wc -l)
 	((full_disk_count == 0)) && exit 0
