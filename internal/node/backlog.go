@@ -13,6 +13,9 @@ func (n *Node) FlushWriteBuffers(withHandoffs bool, done func()) {
 	n.replicas.FlushWriteBuffers(withHandoffs, done)
 }
 
+// CheckpointIfDiskFull truncates the log of a full disk without waiting for its next record.
+func (n *Node) CheckpointIfDiskFull() { n.replicas.CheckpointIfDiskFull() }
+
 // IsPreempting reports whether the node cannot keep up with its requests, and hands off its leaders
 // first. It is safe for concurrent use.
 func (n *Node) IsPreempting() bool { return n.replicas.IsPreempting() }

@@ -93,8 +93,8 @@ func (s *ReplicaStore) isBacklogged() bool { return s.Engine.IsBacklogged() || s
 // truncated the log. The engine reports a backlog only after two memtables, which can exceed
 // the reserve of a small disk.
 func (s *ReplicaStore) isCheckpointBehind() bool {
-	nextDuePosition := s.checkpointPosition.Load() + 2*s.Settings.CheckpointBytes
-	return s.isCheckpointing.Load() && s.Log.GetPosition() >= nextDuePosition
+	base, interval := s.getCheckpointSchedule()
+	return s.isCheckpointing.Load() && s.Log.GetPosition() >= base+2*interval
 }
 
 func (w *worker) isDiskFull() bool {

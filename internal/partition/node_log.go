@@ -33,7 +33,7 @@ func (w *worker) appendToNodeLog(encoded []byte, done func()) {
 // the applied ones that another replica lacks.
 func (s *ReplicaStore) checkpointIfDue() {
 	position := s.Log.GetPosition()
-	if position-s.checkpointPosition.Load() < s.getCheckpointBytes() || !s.isCheckpointing.CompareAndSwap(false, true) {
+	if base, interval := s.getCheckpointSchedule(); position < base+interval || !s.isCheckpointing.CompareAndSwap(false, true) {
 		return
 	}
 	s.runOnWorkers(func(_ int, w *worker, finished func()) {
@@ -44,23 +44,41 @@ func (s *ReplicaStore) checkpointIfDue() {
 		w.rejoin.RewriteEmptyLogs(w.logs)
 		w.logs.CallAfterSync(func() { w.logs.SaveLogs(finished) })
 	}, func() {
+		rewritePosition := s.Log.GetPosition()
 		s.Runtime.Go(func() {
 			s.Engine.Flush()
 			s.Log.Truncate(position)
 			s.Metrics.Increment(metrics.Checkpoints)
+			s.rewritePosition.Store(rewritePosition)
 			s.checkpointPosition.Store(s.Log.GetPosition())
 			s.isCheckpointing.Store(false)
 		})
 	})
 }
 
-// getCheckpointBytes postpones a checkpoint that would log an applyBacklog again, or store the chunks of
-// preempting handoffs, if the disk has space.
-func (s *ReplicaStore) getCheckpointBytes() uint64 {
-	if (s.applyBacklogCount.Load() > 0 || s.IsPreempting()) && s.Runtime.GetDiskState() == api.DiskState_DISK_STATE_NORMAL {
-		return 2 * s.Settings.CheckpointBytes
+// CheckpointIfDiskFull is for a log that gets no further records, since the partitions refuse
+// or drop them until it has been truncated. It is safe for concurrent use.
+func (s *ReplicaStore) CheckpointIfDiskFull() {
+	if s.Runtime.GetDiskState() != api.DiskState_DISK_STATE_NORMAL {
+		s.checkpointIfDue()
 	}
-	return s.Settings.CheckpointBytes
+}
+
+// getCheckpointSchedule returns a log position, and the bytes after it from which a checkpoint is due.
+//
+// Invariant: on a full disk, the log and the flush of its records take a small part of the free space.
+// The interval follows that space and includes the records from during the last flush, and deletes
+// wait from two intervals on.
+func (s *ReplicaStore) getCheckpointSchedule() (base, interval uint64) {
+	const freeBytesPerIntervalByte, minIntervalBytes = 16, 1 << 20
+	switch interval = s.Settings.CheckpointBytes; {
+	case s.Runtime.GetDiskState() != api.DiskState_DISK_STATE_NORMAL:
+		return s.rewritePosition.Load(), min(interval, max(s.Runtime.GetFreeDiskBytes()/freeBytesPerIntervalByte, minIntervalBytes))
+	case s.applyBacklogCount.Load() > 0 || s.IsPreempting():
+		// The checkpoint would log an applyBacklog again, or store the chunks of preempting handoffs.
+		interval *= 2
+	}
+	return s.checkpointPosition.Load(), interval
 }
 
 // releaseOrphanedPages releases the pages, by partition ID, that no replica took at startup.

@@ -53,9 +53,9 @@ type ReplicaStore struct {
 
 	leaderCount atomic.Int64
 	isStopping  atomic.Bool
-	// checkpointPosition is the log position of the last checkpoint.
-	checkpointPosition atomic.Uint64
-	isCheckpointing    atomic.Bool
+	// The last checkpoint had logged its own records at rewritePosition, and ended at checkpointPosition.
+	rewritePosition, checkpointPosition atomic.Uint64
+	isCheckpointing                     atomic.Bool
 	// applyBacklogCount is the number of replicas with an applyBacklog.
 	applyBacklogCount atomic.Int64
 	digestPacer       digest.Pacer
@@ -118,6 +118,7 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 	if err != nil {
 		return nil, fmt.Errorf("replay the log: %w", err)
 	}
+	s.rewritePosition.Store(s.Log.GetReplayPosition())
 	s.checkpointPosition.Store(s.Log.GetReplayPosition())
 	s.completeUnsafeRecoveries(getLog)
 	// Replaying a split adds its child, whose own records are in the log already.

@@ -43,6 +43,7 @@ func (n *testNode) GetWallTime() int64                     { return 1 }
 func (n *testNode) GetRandom() uint64                      { return 1 }
 func (n *testNode) GetCPUUsage() env.CPUUsage              { return env.CPUUsage{} }
 func (n *testNode) GetDiskState() api.DiskState            { return api.DiskState_DISK_STATE_NORMAL }
+func (n *testNode) GetFreeDiskBytes() uint64               { return 0 }
 func (n *testNode) SetAddress(uint64, string)              {}
 func (n *testNode) GetSender(uint64, env.Class) env.Sender { return n }
 func (n *testNode) Send(proto.Message)                     {}

@@ -16,6 +16,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
+	"github.com/handoffdb/handoffdb/internal/disk/wal"
 	"github.com/handoffdb/handoffdb/internal/node"
 )
 
@@ -41,6 +42,9 @@ type diskMonitor struct {
 	directory string
 	logger    *slog.Logger
 	state     atomic.Int32
+	freeBytes atomic.Uint64
+	// log is nil until it is open.
+	log atomic.Pointer[wal.Log]
 	// isLow is set from twice the reserve, so that garbage is gone before writes are refused.
 	isLow atomic.Bool
 	// spareBytes is the free space beyond two and a half reserves, and may be negative.
@@ -87,7 +91,8 @@ func (m *diskMonitor) getState() api.DiskState { return api.DiskState(m.state.Lo
 func (m *diskMonitor) IsSpaceLow() bool { return m.isLow.Load() }
 
 // HandleNoSpace implements engine.SpaceMonitor. The file is kept until it is needed,
-// since a program that is still filling the disk would take its space too.
+// since a program that is still filling the disk would take its space too. So are the log's spare
+// segments, which the next failure releases.
 func (m *diskMonitor) HandleNoSpace(cause error) {
 	if !errors.Is(cause, volume.ErrLowSpace) {
 		m.failedWriteTime.Store(new(time.Now()))
@@ -98,6 +103,10 @@ func (m *diskMonitor) HandleNoSpace(cause error) {
 	m.releaseBacklogFile()
 	if err := os.Remove(filepath.Join(m.directory, reserveFileName)); !errors.Is(err, fs.ErrNotExist) {
 		m.logger.Warn("released the reserve file", "cause", cause, "error", err)
+	} else if log := m.log.Load(); log != nil {
+		if err := log.ReleaseSpares(); err != nil {
+			m.logger.Warn("cannot delete a spare segment of the log", "error", err)
+		}
 	}
 }
 
@@ -122,6 +131,7 @@ func (m *diskMonitor) checkDisk() {
 	if fileBytes := uint64(reservedLogBytes + m.unflushedBytes.Load()); fileBytes > initialReserveFileBytes && freeBytes >= reserveBytes+max(reserveBytes, fileBytes) {
 		m.allocateReserveFile(int64(fileBytes))
 	}
+	m.freeBytes.Store(freeBytes)
 	m.isLow.Store(freeBytes < 2*reserveBytes)
 	m.totalBytes.Store(int64(usage.TotalBytes))
 	m.spareBytes.Store(int64(freeBytes) - int64(5*reserveBytes/2))
@@ -159,6 +169,7 @@ func (m *diskMonitor) reclaimSpace(replicas *node.Node, store *engine.Pebble) {
 		flushed := make(chan struct{})
 		replicas.FlushWriteBuffers(m.IsSpaceLow(), func() { close(flushed) })
 		<-flushed
+		replicas.CheckpointIfDiskFull()
 		if m.IsSpaceLow() {
 			store.ReclaimSpace()
 		}

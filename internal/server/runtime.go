@@ -70,6 +70,8 @@ func (r *systemRuntime) GetRandom() uint64 { return rand.Uint64() }
 
 func (r *systemRuntime) GetDiskState() api.DiskState { return r.disk.getState() }
 
+func (r *systemRuntime) GetFreeDiskBytes() uint64 { return r.disk.freeBytes.Load() }
+
 // watchDataLoops runs at the wall times of the pings, so that an idle node wakes once for both. It counts
 // the node as busy from about 100 log writes a second, where occupying a processor begins to save wake-ups.
 func (r *systemRuntime) watchDataLoops(log env.Log, previousPosition uint64) {

@@ -40,6 +40,7 @@ func (s *Server) openStorage(disk *diskMonitor) error {
 		return fmt.Errorf("%w: put the files back, or empty the whole data directory", err)
 	}
 	if err == nil {
+		disk.log.Store(s.log)
 		go disk.trackBacklog(s.store)
 	}
 	return err

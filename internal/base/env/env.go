@@ -23,6 +23,8 @@ type Runtime interface {
 	GetRandom() uint64
 	// GetDiskState reports how low the free space is. It is cheap.
 	GetDiskState() api.DiskState
+	// GetFreeDiskBytes returns the free space behind a state that is not normal. It is cheap.
+	GetFreeDiskBytes() uint64
 	// GetCPUUsage returns the zero value if the operating system keeps no such account.
 	GetCPUUsage() CPUUsage
 }

@@ -17,7 +17,7 @@ const (
 	// These fractions divide the cache size. Two memtables exist during a flush.
 	indexDivisor, valueCacheDivisor, blockCacheDivisor, memtableDivisor = 2, 4, 8, 16
 
-	// minMemtableBytes is also the size of the first memtable.
+	// minMemtableBytes is also the size of the first memtable. Only a small disk has smaller ones.
 	minMemtableBytes = 32 << 20
 	// A restart applies again what a memtable held, which these limits keep to a few seconds.
 	// Compactions rewrite less the larger a memtable is. See journal/write-amplification.md.
@@ -42,10 +42,13 @@ func GetDefaultCacheBytes() int64 {
 }
 
 // GetMemtableBytes returns the PebbleOptions.MemtableBytes for a cache size, and for a disk
-// of diskBytes in all.
+// of diskBytes in all, which is 0 if unknown.
 func GetMemtableBytes(cacheBytes, diskBytes int64) int {
-	return int(max(minMemtableBytes,
-		min(cacheBytes/memtableDivisor, diskBytes/diskBytesPerMemtableByte, maxMemtableBytes, maxMemtableBytesPerCore*int64(runtime.GOMAXPROCS(0)))))
+	byteCount := max(minMemtableBytes, min(cacheBytes/memtableDivisor, maxMemtableBytes, maxMemtableBytesPerCore*int64(runtime.GOMAXPROCS(0))))
+	if diskBytes == 0 {
+		return minMemtableBytes
+	}
+	return int(min(byteCount, max(diskBytes/diskBytesPerMemtableByte, maxBatchFlushBytes)))
 }
 
 func getBlockCacheBytes(cacheBytes int64) int64 {

@@ -5,7 +5,8 @@
 // prepares the next segment, so that the writer only overwrites allocated blocks and never waits
 // for a directory. A checkpoint calls Truncate every 128 to 512 MiB, depending on the node's
 // memory, and the freed segments are reused. On a disk under 4 GiB, that interval is 1/32 of the
-// disk, and a segment is a quarter of the interval instead of 32 MiB.
+// disk, and a segment is a quarter of the interval instead of 32 MiB. A full disk is truncated after
+// a sixteenth of its free space.
 //
 // On Linux a group is one asynchronous write with O_DIRECT and O_DSYNC. The writer waits for records
 // and completions in a poller.Waiter. After JoinPoller it runs between the turns of the event loops,

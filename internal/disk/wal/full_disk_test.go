@@ -46,3 +46,20 @@ func TestLogSurvivesENOSPCOnARename(t *testing.T) {
 		})
 	}
 }
+
+func TestLogContinuesAfterReleaseOfSpares(t *testing.T) {
+	options := getTestOptions(vfs.NewMem())
+	log, _ := openLog(t, testDirectory, options)
+	appendSegments(log, 2*maxSpareCount)
+	log.Truncate(log.GetPosition())
+	require.Greater(t, len(log.spares), 2)
+	require.NoError(t, log.ReleaseSpares())
+	spares, err := log.directory.listSequences(spareSuffix)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(spares), 2, "one is kept, and one may be in preparation")
+
+	expected := appendSegments(log, 3)
+	closeLog(t, log)
+	records := readRecords(t, testDirectory, options)
+	checkRecords(t, records[len(records)-len(expected):], expected)
+}

@@ -154,3 +154,15 @@ func (l *Log) dropSegment(dropped segment) error {
 	}
 	return err
 }
+
+// ReleaseSpares deletes the spare segments but one, with which the log continues to rotate.
+func (l *Log) ReleaseSpares() (err error) {
+	for len(l.spares) > 1 && err == nil {
+		select {
+		case sequence := <-l.spares:
+			err = l.directory.removeFile(sequence, spareSuffix)
+		default:
+		}
+	}
+	return err
+}

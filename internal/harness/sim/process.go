@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -110,6 +111,9 @@ func (p *Process) GetWallTime() int64 { return p.GetWallTimeAt(p.machine.ClockOf
 func (p *Process) GetRandom() uint64 { return p.Random.Uint64() }
 
 func (p *Process) GetDiskState() api.DiskState { return p.machine.Disk.getState() }
+
+// GetFreeDiskBytes implements env.Runtime. A simulated disk has a state, but no size.
+func (p *Process) GetFreeDiskBytes() uint64 { return math.MaxUint64 }
 
 func (p *Process) SetAddress(nodeID uint64, address string) {
 	if address != FormatAddress(nodeID) {
