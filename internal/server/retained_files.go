@@ -29,7 +29,7 @@ type retainedFiles struct {
 	disk      *diskMonitor
 	// fatal receives a write or sync that has failed although the disk has space.
 	fatal func(error)
-	// fileSystem creates the files. Tests replace it.
+	// fileSystem creates and reads the files. Tests replace it.
 	fileSystem vfs.FS
 }
 
@@ -90,7 +90,7 @@ func (f retainedFiles) writeDurably(id uint64, data []byte) error {
 }
 
 func (f retainedFiles) ReadFile(id uint64, offset, byteCount int64) ([]byte, error) {
-	file, err := os.Open(f.getPath(id))
+	file, err := f.fileSystem.Open(f.getPath(id))
 	if err != nil {
 		return nil, err
 	}

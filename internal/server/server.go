@@ -218,7 +218,7 @@ func (s *Server) startNode(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	files.fatal = s.exitOnError
+	files.fatal, files.fileSystem = s.exitOnError, store.MonitorReads(files.fileSystem)
 	if s.runtime, err = newRuntime(disk, s.config.Node.LoopCount); err != nil {
 		return err
 	}

@@ -26,6 +26,11 @@ func (p *Pebble) SampleReadStall() (sampleCount int) {
 	return m.stallCount
 }
 
+// MonitorReads returns fileSystem with reads that count in SampleReadStall.
+func (p *Pebble) MonitorReads(fileSystem vfs.FS) vfs.FS {
+	return monitoredFileSystem{fileSystem, &p.reads}
+}
+
 // SampleReadStall implements Engine.
 func (m *Memory) SampleReadStall() (sampleCount int) { return 0 }
 
