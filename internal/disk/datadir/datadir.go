@@ -64,6 +64,11 @@ func Open(path, clusterID string, nodeID uint64) (*Directory, error) {
 	if err = directory.acquireLock(); err == nil {
 		err = directory.checkIdentity(identity{FormatVersion: format.MinVersion, ClusterID: clusterID, NodeID: nodeID})
 	}
+	for _, name := range []string{identityFile, foundingFile, processesFile} {
+		if err == nil {
+			err = atomicfile.RemoveTemporaries(filepath.Join(path, name))
+		}
+	}
 	if err == nil {
 		err = directory.syncContents()
 	}

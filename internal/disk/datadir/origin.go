@@ -79,6 +79,9 @@ func updateEvidence(path string, change func(*nodeenv.DiskEvidence)) (nodeenv.Di
 	// The lock keeps a running node from overwriting a confirmation. Only network file systems
 	// refuse it, and those record no identity.
 	_ = unix.Flock(int(lock.Fd()), unix.LOCK_EX)
+	if err := atomicfile.RemoveTemporaries(filepath.Join(path, originFile)); err != nil {
+		return nodeenv.DiskEvidence{}, err
+	}
 	evidence, err := loadEvidence(path)
 	if err != nil {
 		return evidence, err

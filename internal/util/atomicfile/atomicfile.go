@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
@@ -23,7 +24,7 @@ func Write(path string, content []byte, mode os.FileMode) error {
 func WriteWith(path string, mode os.FileMode, writeContent func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	// The mode is set at the creation, since some network file systems refuse chmod.
-	temporary, err := os.OpenFile(filepath.Join(directory, "."+filepath.Base(path)+"."+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+	temporary, err := os.OpenFile(filepath.Join(directory, getTemporaryPrefix(path)+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
@@ -35,4 +36,19 @@ func WriteWith(path string, mode os.FileMode, writeContent func(*os.File) error)
 		return err
 	}
 	return volume.SyncDirectory(volume.FileSystem, directory)
+}
+
+func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
+
+// RemoveTemporaries deletes the files that crashes during writes of path have left. The caller
+// must exclude concurrent writes.
+func RemoveTemporaries(path string) error {
+	directory := filepath.Dir(path)
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), getTemporaryPrefix(path)) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
 }
