@@ -97,15 +97,18 @@ func TestIdentityOnBtrfsContradictsOtherFileSystems(t *testing.T) {
 	}
 }
 
-// Expected to fail: a start must delete the temporary file that a crash during an update of the evidence has left.
-func TestKnownIssueTemporaryOriginFileOutlastsStart(t *testing.T) {
+func TestStartDeletesTemporaryFilesOfCrashes(t *testing.T) {
 	path := createDirectoryWithOrigin(t, nodeenv.DiskEvidence{})
-	temporaryPath := filepath.Join(path, logDirectory, ".origin.json.CRASHED")
-	require.NoError(t, os.WriteFile(temporaryPath, nil, 0o600))
+	temporaryPaths := []string{filepath.Join(path, logDirectory, ".origin.json.CRASHED"), filepath.Join(path, ".processes.json.CRASHED")}
+	for _, temporaryPath := range temporaryPaths {
+		require.NoError(t, os.WriteFile(temporaryPath, nil, 0o600))
+	}
 	directory, err := Open(path, "wallet", 7)
 	require.NoError(t, err)
 	defer directory.Close()
 	_, err = directory.UpdateEvidence(func(*nodeenv.DiskEvidence) {})
 	require.NoError(t, err)
-	require.FileExists(t, temporaryPath, "expected the known issue; once it is fixed, require the opposite, and remove it from README.md")
+	for _, temporaryPath := range temporaryPaths {
+		require.NoFileExists(t, temporaryPath)
+	}
 }
