@@ -29,7 +29,7 @@ The same causes kept a node full after [many small deletes](many-small-deletes-e
 
 | Case | Before | After |
 |---|---|---|
-| Three disks of 200 MiB, the script of `e2e/knownissues` | One node stayed full in 1 of 4 runs | RESULT |
+| Three disks of 200 MiB, the script of `e2e/knownissues` | One node stayed full in 1 of 4 runs | None in 7 runs; the lowest sample had 15 MiB free |
 | One disk of 2,000 MiB with 2 MiB left, 128 callers with 600 deletes each | Stuck at 8 to 10 MiB in 2 of 2 runs | All 300,000 rows were deleted in 56 s, with at least 53 MiB free in the samples (1 run) |
 
 - **Cost:** more checkpoints on a full disk, and more flushes on a disk below 2 GiB. Under that load, 308 calls failed retryably while they waited for compactions.

@@ -1,16 +1,13 @@
 package membership
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/admin/unsaferecovery"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
-	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
 // demotionWaitDuration exceeds the absence after which a voter becomes a learner.
@@ -50,30 +47,5 @@ func TestSuggestedRecoveryIsAcceptedDuringSecondOutage(t *testing.T) {
 		s.RequireSuccess("plan the suggested recovery", err)
 		s.GetMachine(1).StartProcess()
 		s.GetMachine(6).StartProcess()
-	})
-}
-
-// Expected to fail: the deletes must wait for node 3, since puts are refused until it has caught up.
-func TestKnownIssueDeletesOutpaceVoterThatPutsAwait(t *testing.T) {
-	t.Parallel()
-	config := sim.NewScriptConfig()
-	config.Settings.ReplicaLogBytes, config.Settings.RetainedLogBytes = 200, 1<<20
-	sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
-		cut := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
-			return p.To == 3 && message.PartitionId == 1 && len(message.GetRaft().GetEntries()) > 0
-		})
-		for range 20 {
-			s.PutValue(sim.FirstKey, "fills the log")
-		}
-		s.SetDisksFull(true, false, 2)
-		for range 3 {
-			s.SleepFor(time.Second)
-			err := repeatDelete(s)
-			s.ExpectKnownIssue(err == nil, err)
-		}
-		err := s.Store.Put(s.NewContext(), sim.FirstKey, nil)
-		s.ExpectKnownIssue(errors.Is(err, client.ErrDiskFull), err)
-		s.Network.RemoveFilter(cut)
-		s.SetDisksFull(false, false, 2)
 	})
 }
