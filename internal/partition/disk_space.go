@@ -12,6 +12,9 @@ import (
 // need. It exceeds the time for which the engine lets a flush wait for compactions without progress.
 const minorityBacklogTimeout = time.Minute
 
+// catchUpStallTimeout is how long deletes wait for the next acknowledgement of a voter that puts await.
+const catchUpStallTimeout = 2 * time.Second
+
 // GetDiskShortage implements txn.Replica. A write needs space on the leader and on a
 // majority, since a full voter that the quorum depends on could not stop replicating.
 func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
@@ -38,7 +41,8 @@ func (l *leader) GetDiskShortage() (shortage txn.DiskShortage) {
 	if shortage.IsTemporary && ownState == api.DiskState_DISK_STATE_NORMAL {
 		shortage = txn.DiskShortage{}
 	}
-	shortage.IsBacklogged = shortage.State != api.DiskState_DISK_STATE_NORMAL && w.replicaStore.isBacklogged() || l.awaitsBackloggedVoter()
+	isShort := shortage.State != api.DiskState_DISK_STATE_NORMAL
+	shortage.IsBacklogged = isShort && (w.replicaStore.isBacklogged() || !hasSpace && l.awaitsCatchUp()) || l.awaitsBackloggedVoter()
 	return shortage
 }
 
@@ -54,6 +58,18 @@ func (l *leader) delaysDiskDemotion(nodeID uint64) bool {
 	isExhausted := func(id uint64) bool { return l.worker.view[id].IsDiskExhausted() }
 	return nodeID != l.worker.nodeID && slices.ContainsFunc(l.replica.descriptor.Voters, isExhausted) &&
 		l.getFollower(nodeID).GetMatchIndex() > 0 && l.getFollower(nodeID).IsFarBehind(l.replica.log)
+}
+
+// awaitsCatchUp reports whether a majority has space once the voters that are advancing have caught up.
+// Deletes wait for them, since they could otherwise keep them behind, and the puts refused, for good.
+func (l *leader) awaitsCatchUp() bool {
+	return l.replica.descriptor.CanAcknowledge(func(id uint64) bool {
+		if id == l.worker.nodeID {
+			return l.isReplicating(id) && !l.worker.isDiskFull()
+		}
+		return l.isReplicating(id) && !l.worker.view[id].IsDiskFull() &&
+			(!l.delaysDiskDemotion(id) || l.getFollower(id).GetStalledTickCount() < int(catchUpStallTimeout/tickInterval))
+	})
 }
 
 // updateReportedIndex returns the applied index for a Raft message. It stops advancing while a

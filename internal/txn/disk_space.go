@@ -28,7 +28,7 @@ type DiskShortage struct {
 	// IsTemporary is set if a majority has space, so that a new leader ends the shortage.
 	IsTemporary bool
 	// IsBacklogged is set while the flushes, compactions or checkpoints of a follower with a full disk
-	// are behind. Unless State is normal, those of the leader count too.
+	// are behind. Unless State is normal, those of the leader count too, and so does a catch-up that ends the shortage.
 	IsBacklogged bool
 }
 
@@ -49,7 +49,7 @@ func (m *Manager) refuseIfDiskFull(c *transaction, mutations []*api.Mutation) (i
 
 // delayDeletes repeats the call of c, or refuses it at its lock deadline.
 func (m *Manager) delayDeletes(c *transaction) {
-	const reason = "the disk is full, and a node is still compacting earlier deletes"
+	const reason = "the disk is full, and a node is still receiving or compacting earlier deletes"
 	switch remainingTime := getLockDeadline(c.call) - m.Loop.Now(); {
 	case remainingTime > 0:
 		m.locks.CancelWait(&c.Owner)

@@ -5,5 +5,6 @@
 - **Cause:** `mustSpareDisk` postponed the demotion for the slow voter, but `GetDiskShortage` still counted that one toward the majority with space.
 - **Fix:** A voter that delays such a demotion does not count.
 - **Cost:** Writes get `ErrDiskFull` until it has caught up, which took about 4 s in the reproduction.
-- **Still open:** Deletes are admitted meanwhile. A second model tester kept a voter on a 20 Mbit/s link behind with 175,000 of them per second, and puts were refused to the end of both runs, for 36 and 54 s. Before either change, all commits timed out for about 15 s, and then ran at the link's rate. Pacing the deletes was not attempted. `TestKnownIssueDeletesOutpaceVoterThatPutsAwait` shows it.
+- **Remainder:** Deletes were admitted meanwhile. A second model tester kept a voter on a 20 Mbit/s link behind with 175,000 of them per second, and puts were refused to the end of both runs, for 36 and 54 s. Before either change, all commits timed out for about 15 s, and then ran at the link's rate.
+- **Second fix:** deletes wait while that catch-up is all that a majority with space lacks. They go on once the voter has acknowledged nothing for 2 s, since they may then be what ends the shortage. `TestDeletesWaitForSlowVoterThatPutsAwait` fails without it. It was not rerun on real processes.
 - **Test:** `TestPutsAreRefusedWhileDemotionAwaitsSlowVoter` fails without the fix.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -110,6 +111,38 @@ func TestPutsAreRefusedWhileDemotionAwaitsSlowVoter(t *testing.T) {
 		s.Network.RemoveFilter(cut)
 		s.SleepFor(3 * time.Second)
 		s.PutValue(sim.FirstKey, "after the demotion")
+		s.SetDisksFull(false, false, 2)
+	})
+}
+
+func TestDeletesWaitForSlowVoterThatPutsAwait(t *testing.T) {
+	t.Parallel()
+	const linkBytesPerSecond, keyBytes = 1 << 20, 4000
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
+		var deletes []client.Operation
+		for index := range 16 {
+			deletes = append(deletes, client.Delete(fmt.Appendf(nil, "a%0*d", keyBytes, index)))
+		}
+		limit, endTime := s.LimitEntryRate(3, linkBytesPerSecond), s.Now+15*time.Second
+		deleter := s.Control.StartTask(func() error {
+			for s.Now < endTime {
+				if err := s.Store.Apply(s.NewContext(), deletes...); err != nil {
+					return err
+				}
+				if err := s.Control.Sleep(s.NewContext(), 20*time.Millisecond); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		s.SleepFor(4 * time.Second)
+		s.SetDisksFull(true, false, 2)
+		s.SleepFor(time.Second)
+		requireDiskFull(s, "a put while node 3 is behind", s.Store.Put(s.NewContext(), sim.FirstKey, nil))
+		s.SleepFor(9 * time.Second)
+		s.RequireSuccess("put beside the deletes", s.Store.Put(s.NewContext(), sim.FirstKey, nil))
+		s.RequireSuccess("delete", s.WaitForTask("the deletes", deleter))
+		s.Network.RemoveFilter(limit)
 		s.SetDisksFull(false, false, 2)
 	})
 }
