@@ -48,6 +48,9 @@ func TestOldDiskBesideEmptyDiskIsMarkedAfterRestartOfAllNodes(t *testing.T) {
 		},
 		"commit": func(s *sim.Script) {
 			s.PutValue(sim.FirstKey, "replicated")
+			// Without evidence of its own, the metadata partition would have an undetectable rollback.
+			_, err := s.Admin.AllocatePartitionID(s.NewContext())
+			s.RequireSuccess("write to the metadata partition", err)
 			s.SleepFor(2 * time.Second)
 		},
 		"restart, and a new disk of node 1": func(s *sim.Script) {
