@@ -18,6 +18,8 @@ const (
 	retainedDirectoryName = "retained"
 	// retainedSyncBytes bounds the writes queued at the disk ahead of a sync of the log.
 	retainedSyncBytes = 512 << 10
+	// maxRetainedSyncCount gives larger writes to a file above 32 MiB, since the saver is then falling behind.
+	maxRetainedSyncCount = 64
 	// retainedDiskDivisor gives the fraction of the disk that the files may use.
 	retainedDiskDivisor = 10
 	partialSuffix       = ".partial"
@@ -75,8 +77,8 @@ func (f retainedFiles) writeDurably(id uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	for ; len(data) > 0 && err == nil; data = data[min(len(data), retainedSyncBytes):] {
-		_, err = file.Write(data[:min(len(data), retainedSyncBytes)])
+	for syncBytes := max(retainedSyncBytes, len(data)/maxRetainedSyncCount); len(data) > 0 && err == nil; data = data[min(len(data), syncBytes):] {
+		_, err = file.Write(data[:min(len(data), syncBytes)])
 		err = errors.Join(err, file.SyncData())
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

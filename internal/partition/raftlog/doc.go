@@ -20,5 +20,6 @@
 // logstore. A file holds checksummed pages of up to 256 KiB, each of one partition and one term,
 // and begins with their index, which is all that a restart reads. A leader reads pages outside
 // its loop. A file is deleted once all replicas have its entries, or earlier if it exceeds the
-// disk budget. A replica that needs deleted entries gets a Raft snapshot instead.
+// disk budget. Unsaved entries are dropped at eight times the memory budget.
+// A replica that needs deleted entries gets a Raft snapshot instead.
 package raftlog

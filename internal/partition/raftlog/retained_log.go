@@ -21,7 +21,7 @@ type retainedLog struct {
 	log         *Log
 	pages       []logstore.Page
 	// savedIndex ends the entries that need not stay in memory. They are on the disk,
-	// or the disk had no space for them.
+	// or the disk had no space for them or was too slow.
 	savedIndex uint64
 	// memoryBytes is the log's share of Store.memoryBytes.
 	memoryBytes int

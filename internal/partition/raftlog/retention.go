@@ -60,6 +60,10 @@ func (l *Log) releaseEntriesBeyond(budget int) {
 		retained.reader.unloadThrough(appliedIndex)
 	}
 	if remaining := l.GetBytesAfter(index); byteCount > budget {
+		if s.isSaverBehind() && remaining-l.GetBytesAfter(appliedIndex) > budget {
+			// The disk is slower than the entries arrive. Only commits that wait for it could spare the absent replica a snapshot.
+			retained.discardThrough(appliedIndex)
+		}
 		index = max(index, min(l.findIndexForSize(budget/2), retained.savedIndex, appliedIndex))
 		if remaining = l.GetBytesAfter(index); byteCount-remaining >= l.GetBytesAfter(appliedIndex)/unappliedDivisor {
 			l.compact(index)
@@ -73,6 +77,12 @@ func (l *Log) releaseEntriesBeyond(budget int) {
 	if byteCount-l.GetBytesAfter(appliedIndex) > budget && !s.saver.isBusy {
 		s.SaveLogs(func() {})
 	}
+}
+
+// isSaverBehind reports whether the logs hold too much to wait for the end of the current save.
+func (s *Store) isSaverBehind() bool {
+	const budgetFactor = 8
+	return s.saver.isBusy && s.memoryBytes > budgetFactor*max(s.config.MaxTotalBytes, s.config.MaxLogBytes)
 }
 
 // getLogBudget returns how many bytes of entries one log may keep in memory.
