@@ -62,6 +62,7 @@ func (p *Partition) NewDigester() *Digester {
 
 // ReadStep reads about maxBytes, which blocks on the disk. The digest is nil until the last step.
 func (d *Digester) ReadStep(maxBytes int) (byteCount int, digest *api.ReplicaDigest) {
+	d.view.Narrow(d.spans)
 	for len(d.spans) > 0 && byteCount < maxBytes {
 		var nextKey []byte
 		err := d.view.VisitSpan(d.spans[0], func(key, value []byte) bool {

@@ -53,6 +53,9 @@ type Snapshot interface {
 	// VisitSpan calls visit for the keys of span in order. Unlike all other reads, it returns damage
 	// and I/O errors instead of ending the process. The arguments of visit are valid during that call.
 	VisitSpan(span Span, visit func(key, value []byte) (continues bool)) error
+	// Narrow declares that later reads lie inside spans, which are ascending and disjoint. A long-lived snapshot
+	// calls it between its reads, to release the memory of the other keys. It must not run concurrently with them.
+	Narrow(spans []Span)
 	Close()
 }
 

@@ -30,6 +30,7 @@ type chunkReader struct {
 
 // appendChunk appends a chunk of about maxBytes to buffer. It blocks on the disk.
 func (r *chunkReader) appendChunk(buffer []byte, transferID, sequence uint64, maxBytes int) (chunk []byte, isLast bool) {
+	r.view.Narrow(r.spans)
 	chunk = append(buffer, api.MustMarshal(&peerpb.SnapshotChunk{TransferId: transferID, Sequence: sequence})...)
 	for endOffset := len(chunk) + maxBytes; len(r.spans) > 0 && len(chunk) < endOffset; {
 		// An iterator that outlived the chunk would pin the engine's memtables.
