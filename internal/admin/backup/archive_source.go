@@ -41,6 +41,8 @@ type archiveSource struct {
 	location *api.ArchiveLocation
 	archive  *archive.Archive
 	plan     *archive.Plan
+	// dispatcher lets a step avoid the nodes that have failed the previous one.
+	dispatcher *tasks.Dispatcher
 
 	// mutex guards manifest and the totals of a step.
 	mutex    sync.Mutex
@@ -166,11 +168,13 @@ func (s *archiveSource) selectRunner(ctx context.Context, step *api.RestoreStep)
 		return nil, 0, fmt.Errorf("the nodes cannot restore an archive; see --local: %w", err)
 	}
 	nodeIDs, err := tasks.ListNodeIDs(ctx, routes)
-	dispatcher := tasks.NewDispatcher(s.Cluster, admin.NodeTimeout)
+	if s.dispatcher == nil {
+		s.dispatcher = tasks.NewDispatcher(s.Cluster, admin.NodeTimeout)
+	}
 	return func(ctx context.Context, shard int, task *api.ArchiveRestoreTask, handleTotals func(*api.RestoreTotals)) error {
 		var readErr error
 		failureCount, maxProcessedBytes := 0, int64(0)
-		err := dispatcher.RunTask(ctx, nodeIDs, tasks.Task{
+		err := s.dispatcher.RunTask(ctx, nodeIDs, tasks.Task{
 			ID: rand.Text(), Index: shard, StallTimeout: restoreStallTimeout,
 			NewSpec: func() *api.BackupTaskSpec {
 				return &api.BackupTaskSpec{Location: s.location, Kind: &api.BackupTaskSpec_Restore{Restore: task}}
