@@ -57,7 +57,7 @@ func (m *mailbox) Send(address string, tag uint64, request *api.Request) {
 		return
 	}
 	m.unansweredCount++
-	if err := connection.send(request, recipient{m, tag}); err != nil {
+	if err := connection.send(request, recipient{mailbox: m, tag: tag}); err != nil {
 		m.deliver(Delivery{Tag: tag, Err: err, IsUnsent: true})
 		return
 	}

@@ -143,6 +143,8 @@ func (n *network) Close() {
 type recipient struct {
 	mailbox *mailbox
 	tag     uint64
+	// overdueID is the latest request at the time of this one's first omitted resend, or 0.
+	overdueID uint64
 }
 
 // connection is one dial and the requests that are pending on its result.
@@ -156,6 +158,8 @@ type connection struct {
 	// lastLarge is the latest large result, or nil.
 	lastLarge     atomic.Pointer[largeResult]
 	lacksIdentity atomic.Bool
+	// decodedBytes is what the socket had read at the end of the last response.
+	decodedBytes atomic.Int64
 	// hasYieldingSender is set while a sender has yet to flush for all others.
 	hasYieldingSender atomic.Bool
 
@@ -266,6 +270,7 @@ func (c *connection) run(n *network) {
 			c.fail(fmt.Errorf("connection to %s: %w", c.address, err))
 			return
 		}
+		c.decodedBytes.Store(getReadBytes(conn))
 		response.Id -= conn.GetRequestIDBase()
 		c.recordLargeResult(response)
 		c.deliver(response)
@@ -283,6 +288,7 @@ func (c *connection) attach(conn *transport.Conn) error {
 		}
 	}
 	c.conn, c.queue = conn, nil
+	c.decodedBytes.Store(getReadBytes(conn))
 	return c.err
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/transport"
 )
 
 // queueProgressTimeout is the longest gap between large results in which a node still
@@ -22,9 +23,24 @@ func (c *connection) recordLargeResult(response *api.Response) {
 	}
 }
 
-// isQueuedRead reports whether request is a read that is only waiting for its turn: the
-// large results of earlier requests are still arriving.
-func (c *connection) isQueuedRead(request *api.Request) bool {
+// isQueuedRead reports whether request is a read that is only waiting for its turn: the large results of earlier
+// requests are still arriving. One result can take longer than any timeout on a slow link. Results are not in the
+// order of their requests, so the earlier ones then include all up to overdueID.
+func (c *connection) isQueuedRead(request *api.Request, overdueID uint64) bool {
+	if request.GetRead() == nil && request.GetStatement() == nil && request.GetRestore().GetRead() == nil {
+		return false
+	}
 	last := c.lastLarge.Load()
-	return last != nil && request.Id > last.id && (request.GetRead() != nil || request.GetStatement() != nil) && time.Since(last.arrivalTime) <= queueProgressTimeout
+	return last != nil && request.Id > last.id && time.Since(last.arrivalTime) <= queueProgressTimeout ||
+		(last == nil || last.id <= overdueID) && c.hasIncompleteResponse()
+}
+
+// hasIncompleteResponse reports whether bytes have arrived since the last response.
+func (c *connection) hasIncompleteResponse() bool {
+	return c.conn != nil && getReadBytes(c.conn) > c.decodedBytes.Load()
+}
+
+func getReadBytes(conn *transport.Conn) int64 {
+	readBytes, _ := conn.GetTransferredBytes()
+	return readBytes
 }

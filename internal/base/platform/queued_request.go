@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -14,10 +15,12 @@ func (m *mailbox) replaceQueuedRequest(c *connection, tag uint64, request *api.R
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isReplaced = c.pending[request.Id].mailbox == m && (c.isQueuedRead(request) || c.isInTransit(request)) &&
+	pending := c.pending[request.Id]
+	overdueID := cmp.Or(pending.overdueID, c.lastID)
+	isReplaced = pending.mailbox == m && (c.isQueuedRead(request, overdueID) || c.isInTransit(request)) &&
 		slices.Contains(m.sent, sentRequest{c, request.Id, request})
 	if isReplaced {
-		c.pending[request.Id] = recipient{m, tag}
+		c.pending[request.Id] = recipient{m, tag, overdueID}
 	}
 	return isReplaced
 }
