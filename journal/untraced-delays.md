@@ -59,3 +59,7 @@ One node on two CPUs had 470 MB of rows and 15,000 payments/s for 6 s. The earli
 Beside the loops the node gets 0.7 cores, and the payments alone need 0.6. With the archive it stays at 0.7, and the latency grows linearly from the start, as in any
 overload. That happens without a base copy too, so the cause is the steady cost of logging, reading and compressing the changes. A stricter pacer of the copy would not have helped,
 and none was built.
+
+A later profile of one node at 5,000 payments/s, with 28% steal, found nothing to remove. The archive raised its CPU time from 110 to 122 µs per payment. Compression was 2.5% of the
+node's time, reading the changes 1.7%, merging them 1.5%, and logging them 0.8%. Only the first three could yield to payments, and the archive would then lag just when an overload makes a
+failure likely. A node needs that tenth as spare capacity.
