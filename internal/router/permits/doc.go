@@ -8,7 +8,7 @@
 // While a loop has room, the client assumes as many permits as the last response reported, or 64
 // before any response. Otherwise it queues new calls, and one task per loop sends AcquirePermits.
 // Each response that renews its request's permit starts the next waiting call, unless it took over
-// 300 ms. So neither the number of clients nor their distance limits the rate.
+// 300 ms. One that reports room starts up to four. So neither the number of clients nor their distance limits the rate.
 //
 // While a loop reports a queue of first requests, up to two calls wait for 400 ms for the renewal of a
 // permit that is in that queue, before the client asks for one.
@@ -19,11 +19,11 @@
 // # The queue
 //
 // The queue is first in, first out. A call that has waited for 500 ms becomes stale, and then gets
-// only a loop's spare capacity. Once a fresh call has been left unserved, the newest fresh call goes
-// first. A burst thus completes behind the current load. While a loop reports a lasting overload,
-// the client refuses the calls that have waited for 250 ms, and new ones beyond a short queue, which
-// has one call if many clients wait. Waiting calls follow a change of leader, also for a partition
-// whose permit they hold.
+// only a loop's spare capacity, or any room that a response reports after over 250 ms. Once a fresh
+// call has been left unserved, the newest fresh call goes first. A burst thus completes behind the
+// current load. While a loop reports a lasting overload, the client refuses the calls that have waited
+// for 250 ms, and new ones beyond a short queue, which has one call if many clients wait. Waiting calls
+// follow a change of leader, also for a partition whose permit they hold.
 //
 // # Excess
 //

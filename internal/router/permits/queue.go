@@ -26,8 +26,13 @@ const (
 	maxWaiterCount = 1 << 16
 	// shortQueueLength is the number of fresh calls that keep a loop busy.
 	shortQueueLength = 512
-	// maxRenewalRoundTrip bounds the queues that a node cannot see, in a saturated link or client.
+	// maxRenewalRoundTrip bounds the queues that a full loop cannot see, such as those in its sockets.
 	maxRenewalRoundTrip = 300 * time.Millisecond
+	// maxGrowthFactor is the number of waiting calls that one response of a loop with room starts. A
+	// distant client regains its rate by that factor in each round trip.
+	maxGrowthFactor = 4
+	// With a round trip above minStaleRoundTrip, calls become stale even if the loop has room for all.
+	minStaleRoundTrip = maxFreshWait / 2
 	// maxRenewalWaiterCount is the number of calls that may wait for a renewal instead of asking for permits.
 	maxRenewalWaiterCount = 2
 	// maxOverloadWait replaces maxFreshWait in a lasting overload. The calls that wait at its end delay the recovery.
@@ -173,7 +178,7 @@ func (l *remoteLoop) observeWindow(response *api.Response) {
 
 // observeCompletion records the response to a request that used a permit. If that renews the permit,
 // the next waiter takes it, so the rate does not depend on the round trip of an AcquirePermits. If the
-// loop has further room, a second waiter follows, which doubles the rate in each round trip.
+// loop has further room, more waiters follow.
 func (l *remoteLoop) observeCompletion(permit api.Permit, response *api.Response, roundTrip time.Duration) {
 	if l.useTime.Load() != 0 {
 		l.useTime.Store(0)
@@ -186,10 +191,14 @@ func (l *remoteLoop) observeCompletion(permit api.Permit, response *api.Response
 		return
 	}
 	l.observeWindow(response)
-	if count := min(response.FreePermitCount, 2); count > 0 && l.fresh.count.Load() > 0 && (roundTrip <= maxRenewalRoundTrip || response.HasRequestQueue) {
+	switch count := min(response.FreePermitCount, maxGrowthFactor); {
+	case count == 0, count == 1 && roundTrip > maxRenewalRoundTrip && !response.HasRequestQueue:
+	case l.fresh.count.Load() > 0:
 		l.freeCount.Add(-int64(count))
 		l.excess.recordGrants(count, l.table.platform.GetMonotonicTime())
 		l.fresh.distributePermits(int64(count), api.Permit_PERMIT_ASSUMED)
+	case count > 1 && l.stale.count.Load() > 0 && roundTrip > minStaleRoundTrip:
+		l.stale.distributePermits(int64(count-1), api.Permit_PERMIT_ASSUMED)
 	}
 }
 
