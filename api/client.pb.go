@@ -1976,9 +1976,11 @@ type TransactionHeader struct {
 	PermissionBoundaries [][]byte `protobuf:"bytes,730,rep,name=permission_boundaries,json=permissionBoundaries,proto3" json:"permission_boundaries,omitempty"`
 	// Until a partition has answered the transaction: the time from the start time of id to the sending of this
 	// request, and at least 1. 0 means unknown, and a late arrival is then no evidence of a slow link.
-	AgeUs         int64 `protobuf:"varint,731,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgeUs int64 `protobuf:"varint,731,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	// The round trip of a request that waits for nothing in a node, if the client has found most responses slow. Otherwise 0.
+	LinkRoundTripMs uint32 `protobuf:"varint,732,opt,name=link_round_trip_ms,json=linkRoundTripMs,proto3" json:"link_round_trip_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransactionHeader) Reset() {
@@ -2140,6 +2142,13 @@ func (x *TransactionHeader) GetPermissionBoundaries() [][]byte {
 func (x *TransactionHeader) GetAgeUs() int64 {
 	if x != nil {
 		return x.AgeUs
+	}
+	return 0
+}
+
+func (x *TransactionHeader) GetLinkRoundTripMs() uint32 {
+	if x != nil {
+		return x.LinkRoundTripMs
 	}
 	return 0
 }
@@ -4313,7 +4322,7 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\bR\x16participantUnavailable\x12\x1f\n" +
 	"\n" +
 	"unexecuted\x18\xc8\x01 \x01(\bR\n" +
-	"unexecuted\"\xad\x05\n" +
+	"unexecuted\"\xdb\x05\n" +
 	"\x11TransactionHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x14\n" +
@@ -4336,7 +4345,8 @@ const file_client_proto_rawDesc = "" +
 	"\x0esession_number\x18\xd9\x04 \x01(\x04R\rsessionNumber\x125\n" +
 	"\x16skips_statement_marker\x18\xda\x04 \x01(\bR\x14skipsStatementMarker\x124\n" +
 	"\x15permission_boundaries\x18\xda\x05 \x03(\fR\x14permissionBoundaries\x12\x16\n" +
-	"\x06age_us\x18\xdb\x05 \x01(\x03R\x05ageUs\"\xc5\x01\n" +
+	"\x06age_us\x18\xdb\x05 \x01(\x03R\x05ageUs\x12,\n" +
+	"\x12link_round_trip_ms\x18\xdc\x05 \x01(\rR\x0flinkRoundTripMs\"\xc5\x01\n" +
 	"\bMutation\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.handoffdb.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

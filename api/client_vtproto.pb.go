@@ -1993,6 +1993,13 @@ func (m *TransactionHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinkRoundTripMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkRoundTripMs))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AgeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeUs))
 		i--
@@ -4964,6 +4971,9 @@ func (m *TransactionHeader) SizeVT() (n int) {
 	}
 	if m.AgeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgeUs))
+	}
+	if m.LinkRoundTripMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkRoundTripMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9932,6 +9942,25 @@ func (m *TransactionHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 732:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkRoundTripMs", wireType)
+			}
+			m.LinkRoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkRoundTripMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18648,6 +18677,25 @@ func (m *TransactionHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AgeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 732:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkRoundTripMs", wireType)
+			}
+			m.LinkRoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkRoundTripMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -140,7 +140,8 @@ func (c *Client) Close() error {
 // the error at once.
 func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnOption) error {
 	txn := c.Begin(options...)
-	txn.rerunState = c.newRerunState(ctx, nil)
+	runTimeout := c.measureTimeout(ctx)
+	txn.callerTimeout, txn.rerunState = runTimeout, c.newRerunState(ctx, nil)
 	var refusals refusalBackoff
 	clockOffset, startTime := c.router.GetClockOffset(), txn.beginTime
 	for attemptCount := 1; ; attemptCount++ {
@@ -179,7 +180,7 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 			// The age of the earlier attempts is from a wrong clock.
 			clockOffset, previous.priority = offset, txn.priority-int64(c.platform.GetMonotonicTime()-startTime)
 		}
-		txn.priority, txn.firstBeginTime, txn.rerunState = previous.priority, startTime, c.newRerunState(ctx, previous.err)
+		txn.priority, txn.callerTimeout, txn.rerunState = previous.priority, runTimeout, c.newRerunState(ctx, previous.err)
 	}
 }
 

@@ -30,6 +30,9 @@ func (t *Txn) exchangeWithParticipants(ctx context.Context) error {
 	if t.client.platform.GetMonotonicTime() >= t.deadline {
 		return &AbortedError{t.id, ErrTimeout}
 	}
+	if t.callerTimeout.deadline.IsZero() {
+		t.callerTimeout = t.client.measureTimeout(ctx)
+	}
 	if err := t.waitForRecipients(ctx); err != nil {
 		return err
 	}
@@ -53,14 +56,9 @@ func (t *Txn) waitForRecipients(ctx context.Context) error {
 	return nil
 }
 
-// countRecipients returns the number of participants to which the current exchange sends a request.
-func (t *Txn) countRecipients() (count int) {
-	for _, p := range t.participants {
-		if t.isCommitting || p.hasStatement() {
-			count++
-		}
-	}
-	return count
+// isOnlyRecipient reports whether the current exchange sends a request to no participant but p.
+func (t *Txn) isOnlyRecipient(p *participant) bool {
+	return !slices.ContainsFunc(t.participants, func(other *participant) bool { return other != p && (t.isCommitting || other.hasStatement()) })
 }
 
 func (p *participant) hasStatement() bool {
@@ -117,6 +115,7 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 			t.reserveOrDiscardResult(ctx)
 		}
 	}
+	t.client.window.RecordCompletion()
 	return nil
 }
 
@@ -239,6 +238,7 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		SessionNumber:   t.sessionNumber,
 		Started:         t.isStarted,
 		AgeUs:           ageUs,
+		LinkRoundTripMs: uint32(t.client.window.GetLinkRoundTrip().Milliseconds()),
 		Rebuild:         p.epoch == 0 && p.rebuildCount > 0,
 		RerunTimeoutMs:  t.getRerunTimeoutMs(now),
 		ScheduledRerun:  t.isScheduledRerun,
@@ -258,7 +258,7 @@ func (t *Txn) startCall(batch *router.Batch, p *participant) {
 	if p.permit != api.Permit_PERMIT_UNSPECIFIED {
 		p.call.Request.AdmissionWaitUs = t.admissionWait.Microseconds()
 	}
-	p.call.Request.IsSingle = !t.isStarted && t.countRecipients() == 1
+	p.call.Request.IsSingle = !t.isStarted && t.isOnlyRecipient(p)
 	p.call.Request.Permit, p.permit = cmp.Or(p.permit, api.Permit_PERMIT_EXEMPT), api.Permit_PERMIT_UNSPECIFIED
 	batch.Start(&p.call)
 	if p.registration == nil && t.sessionNumber != 0 {

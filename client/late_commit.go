@@ -40,15 +40,29 @@ func (l *commitLatency) recordCommit(duration, now time.Duration) {
 	}
 }
 
+// callerTimeout describes the first context with a deadline that Run or a call of a transaction has got. It is zero before.
+type callerTimeout struct {
+	deadline time.Time
+	// duration is the time that was then left.
+	duration time.Duration
+}
+
+func (c *Client) measureTimeout(ctx context.Context) (timeout callerTimeout) {
+	timeout.deadline, _ = ctx.Deadline()
+	timeout.duration, _ = c.platform.GetRemainingTime(ctx)
+	return timeout
+}
+
 // checkCommitTime refuses to send a commit with less time left than twice the slowest recent one. That margin
 // is at most what a leader leaves after a lock wait, so only a transaction that has used up its time is affected.
 func (t *Txn) checkCommitTime(ctx context.Context) error {
-	remaining, hasDeadline := t.client.platform.GetRemainingTime(ctx)
-	if !hasDeadline || remaining >= api.MaxDeadlineMargin || !t.hasWrites || t.isDetached() {
+	current, timeout := t.client.measureTimeout(ctx), t.callerTimeout.duration
+	remaining := current.duration
+	// A context with another deadline may have begun with this call.
+	if current.deadline.IsZero() || !current.deadline.Equal(t.callerTimeout.deadline) || remaining >= api.MaxDeadlineMargin || !t.hasWrites || t.isDetached() {
 		return nil
 	}
 	now := t.client.platform.GetMonotonicTime()
-	timeout := now + remaining - t.firstBeginTime
 	if margin := min(2*t.client.commitLatency.getSlowest(now), timeout-api.GetLockWaitTimeout(timeout)); remaining < margin {
 		return &AbortedError{t.id, &lateCommitError{remaining, margin}}
 	}

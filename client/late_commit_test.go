@@ -50,3 +50,19 @@ func TestCommitWithEnoughTimeIsSent(t *testing.T) {
 		s.requireSuccess(s.client.Put(ctx, []byte("a"), []byte("1")))
 	})
 }
+
+func TestCommitWithItsOwnShortTimeoutIsSent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		runContext, cancelRun := context.WithTimeout(s.ctx, time.Minute)
+		defer cancelRun()
+		s.requireSuccess(s.client.Run(runContext, func(txn *Txn) error {
+			s.putRow(txn, "a", "1")
+			time.Sleep(time.Second)
+			s.commitSlowly()
+			ctx, cancel := context.WithTimeout(runContext, 150*time.Millisecond)
+			defer cancel()
+			s.expect("p1 commit #1 [1] put(a=1)", newCommitted(10))
+			return txn.Commit(ctx)
+		}))
+	})
+}

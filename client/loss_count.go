@@ -39,7 +39,7 @@ func (t *Txn) hasStaleRoute(participants []*participant) bool {
 func (t *Txn) commitAsNewAttempt(ctx context.Context, participants []*participant) error {
 	next := t.client.Begin()
 	next.priority, next.deadline, next.expiresWhenIdle, next.rerunState = t.priority, t.deadline, t.expiresWhenIdle, t.rerunState
-	next.firstBeginTime = t.firstBeginTime
+	next.callerTimeout = t.callerTimeout
 	*t = *next
 	var operations []Operation
 	for _, p := range participants {

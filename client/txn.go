@@ -42,9 +42,8 @@ type Txn struct {
 	// startTime and priority are in Unix nanoseconds; beginTime and deadline are monotonic.
 	startTime, priority int64
 	beginTime, deadline time.Duration
-	// firstBeginTime is the beginTime of the first attempt of Run.
-	firstBeginTime  time.Duration
-	expiresWhenIdle bool
+	callerTimeout       callerTimeout
+	expiresWhenIdle     bool
 	// sessionNumber is 0 until a request names the client's session.
 	sessionNumber uint64
 	// detachedTimeout is the timeout of a detached transaction, and otherwise 0.
@@ -94,7 +93,6 @@ func (c *Client) Begin(options ...TxnOption) *Txn {
 		startTime:       c.router.AdjustStartTime(wallTime),
 		priority:        c.router.AdjustPriority(wallTime),
 		beginTime:       now,
-		firstBeginTime:  now,
 		deadline:        now + settings.timeout,
 		canRebuild:      settings.canRebuild,
 		expiresWhenIdle: settings.expiresWhenIdle,

@@ -62,3 +62,5 @@ without a new reduction. `TestLongDelayWithoutOwnQueueDoesNotAccumulateWaitingCa
 - A wrong judgement now tolerates a queue of up to 1.4 s. The starved processor, whose probes are noisy, was not measured again.
 - The upload's refusals are fewer, but remain: the window refused 159 payments in one of three runs, and none in the others, of which one had 4 refusals for another reason. The varying delay had none in one run.
   In earlier traces, a single probe of twice the usual round trip, probably retransmitted, cut the limit, and several probes passed before it was restored.
+
+The controller of the last two sections [has been replaced](bugs/upload-of-another-process-refuses-payments.md).

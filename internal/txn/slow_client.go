@@ -47,6 +47,7 @@ func (m *clientMonitor) recordRequest(c *transaction, call Call, header *api.Tra
 	if header.Sequence != c.sequence {
 		m.recordDelayAfterResponse(c, call)
 	}
+	m.leases.RoundTrips.RecordReport(getLeaseKey(header), time.Duration(header.LinkRoundTripMs)*time.Millisecond, m.leader.Loop.Now())
 }
 
 // recordDelayAfterResponse takes the call that follows a response to c. A pause of the application also
@@ -82,12 +83,18 @@ func (m *clientMonitor) getTransitTime(c *transaction) time.Duration {
 	if c.timing.openingAge == 0 {
 		return 0
 	}
+	return m.getMaxTransitTime(c)
+}
+
+// getMaxTransitTime includes the time before the first request of c if its client reports no age.
+func (m *clientMonitor) getMaxTransitTime(c *transaction) time.Duration {
 	age := min(max(time.Duration(m.leader.GetClampedTime()-c.ID.StartTime()), 0), api.MaxTimeout)
 	return age - (m.leader.Loop.Now() - c.creationTime) - c.timing.openingAge - c.timeline.durations[phaseQueue]
 }
 
 // recordFinish precedes the execution of call, which is an api.Finish for c. c may be nil. A client sends a
 // committed outcome without a pause, but that of a large commit has waited for the other participants' work.
+// Any other may have waited for their locks or leaders, so it counts only if the first request was late as well.
 func (m *clientMonitor) recordFinish(c *transaction, call Call) {
 	if c == nil || call.GetClient() == "" {
 		return
@@ -97,7 +104,7 @@ func (m *clientMonitor) recordFinish(c *transaction, call Call) {
 		m.recordDelayAfterResponse(c, call)
 	case c.IsPrepared() && delay >= 0 && call.GetRequest().GetFinish().Outcome.IsCommitted():
 		isRoundTrip := delay >= lease.MinRoundTrip && len(c.record.Participants) == 2 && c.spilledBytes == 0 &&
-			len(m.leader.Partition.Prepared.Get(c.ID).Record.Writes) < minPacedWriteCount
+			len(m.leader.Partition.Prepared.Get(c.ID).Record.Writes) < minPacedWriteCount && slowdownFactor*m.getMaxTransitTime(c) >= delay
 		m.leases.RoundTrips.RecordDelay(c.leaseKey, delay, isRoundTrip, m.leader.Loop.Now())
 	}
 }

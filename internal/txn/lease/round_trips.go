@@ -20,7 +20,7 @@ const (
 // sessionDelays holds the latest samples of one session. A missing one is 0.
 type sessionDelays struct {
 	samples [roundTripSampleCount]time.Duration
-	// isInferred marks the samples from InferRoundTrip.
+	// isInferred marks the samples from InferRoundTrip and RecordReport.
 	isInferred [roundTripSampleCount]bool
 	nextIndex  int
 	// maxInferredDelay is from the latest LimitInferredDelays, or 0 without one.
@@ -70,6 +70,30 @@ func (r *RoundTrips) InferRoundTrip(key Key, delay, now time.Duration) {
 	r.recordSample(key, delay, true, true, now)
 }
 
+// RecordReport takes a round trip that key's session has measured with any nodes. It replaces all
+// samples, since a node may get too few transactions of the session to take its own.
+func (r *RoundTrips) RecordReport(key Key, roundTrip, now time.Duration) {
+	if roundTrip < MinRoundTrip || !key.HasSession() || roundTrip <= r.GetRoundTrip(key) {
+		return
+	}
+	delays := sessionDelays{sampleTime: now}
+	for index := range delays.samples {
+		delays.samples[index], delays.isInferred[index] = roundTrip, true
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.storeDelays(key, delays)
+}
+
+// storeDelays requires the mutex.
+func (r *RoundTrips) storeDelays(key Key, delays sessionDelays) {
+	if r.delaysBySession == nil {
+		r.delaysBySession = map[uint64]sessionDelays{}
+	}
+	r.delaysBySession[key.SessionID] = delays
+	r.sessionCount.Store(int64(len(r.delaysBySession)))
+}
+
 // LimitInferredDelays discards the inferred samples of key's session that exceed maxDelay, and
 // until its next call also later ones. It ignores a session without samples.
 func (r *RoundTrips) LimitInferredDelays(key Key, maxDelay time.Duration) {
@@ -98,8 +122,10 @@ func (r *RoundTrips) recordSample(key Key, delay time.Duration, isRoundTrip, isI
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.delaysBySession == nil {
-		r.delaysBySession = map[uint64]sessionDelays{}
+	if delay < MinRoundTrip {
+		delete(r.delaysBySession, key.SessionID)
+		r.sessionCount.Store(int64(len(r.delaysBySession)))
+		return
 	}
 	delays := r.delaysBySession[key.SessionID]
 	for index, sample := range delays.samples {
@@ -110,10 +136,7 @@ func (r *RoundTrips) recordSample(key Key, delay time.Duration, isRoundTrip, isI
 		delays.samples[delays.nextIndex], delays.isInferred[delays.nextIndex] = delay, isInferred
 		delays.nextIndex, delays.lastNumber, delays.sampleTime = (delays.nextIndex+1)%roundTripSampleCount, key.Number, now
 	}
-	if r.delaysBySession[key.SessionID] = delays; delay < MinRoundTrip {
-		delete(r.delaysBySession, key.SessionID)
-	}
-	r.sessionCount.Store(int64(len(r.delaysBySession)))
+	r.storeDelays(key, delays)
 }
 
 // sweepSessions forgets the sessions without a sample in api.IdleTimeout.

@@ -23,6 +23,10 @@ type delayMonitor struct {
 	// slowPartitionID is the partition of a recent slow response.
 	slowPartitionID atomic.Uint64
 	isProbing       atomic.Bool
+	// linkRoundTrip is that of the latest probe, or of any shorter response since.
+	linkRoundTrip atomic.Int64
+	// completedCount is the number of exchanges that have completed since the latest probe was sent.
+	completedCount atomic.Int64
 	// variation belongs to the task that probes.
 	variation pathVariation
 }
@@ -34,8 +38,14 @@ func (m *delayMonitor) setBaseRoundTrip(nodeID uint64, roundTrip time.Duration) 
 	m.nearestID.Store(nodeID)
 }
 
+// GetLinkRoundTrip returns how long a request takes that waits for nothing in a node. It is 0 until most responses have been slow.
+func (m *delayMonitor) GetLinkRoundTrip() time.Duration { return time.Duration(m.linkRoundTrip.Load()) }
+
 // RecordResponse takes the round trip of a request that had one copy. A prompt response usually writes nothing.
 func (w *Window) RecordResponse(nodeID, partitionID uint64, roundTrip time.Duration) {
+	if roundTrip < w.GetLinkRoundTrip() {
+		w.linkRoundTrip.Store(int64(roundTrip))
+	}
 	delay := roundTrip - w.getBaseRoundTrip()
 	if delay < 0 {
 		w.setBaseRoundTrip(nodeID, roundTrip)
@@ -52,6 +62,13 @@ func (w *Window) RecordResponse(nodeID, partitionID uint64, roundTrip time.Durat
 	}
 }
 
+// RecordCompletion takes an exchange that has got all its responses.
+func (w *Window) RecordCompletion() {
+	if w.isProbing.Load() {
+		w.completedCount.Add(1)
+	}
+}
+
 // runProbes adjusts the limit until there is neither a queue nor a waiting call.
 func (w *Window) runProbes() {
 	for control := (limitController{limit: noLimit}); ; {
@@ -59,12 +76,13 @@ func (w *Window) runProbes() {
 		if !isAnswered {
 			break
 		}
+		w.linkRoundTrip.Store(int64(result.roundTrip))
 		w.setBaseRoundTrip(result.nodeID, control.recordProbe(result, w.getBaseRoundTrip(), w.queue.length.Load() > 0, &w.variation, w.platform.GetMonotonicTime()))
-		if control.limit == noLimit {
+		if control == (limitController{limit: noLimit}) {
 			break
 		}
 		w.setLimit(control.limit)
-		_ = w.platform.Sleep(w.background, minProbeInterval) // The next probe notices the end.
+		w.waitForLimit(result.roundTrip)
 	}
 	w.setLimit(noLimit)
 	_ = w.platform.Sleep(w.background, idleProbeInterval) // The task ends either way.
@@ -72,12 +90,21 @@ func (w *Window) runProbes() {
 	w.isProbing.Store(false)
 }
 
+// waitForLimit returns once the exchanges are within the limit, so that the next probe measures its
+// effect. Those that wait for a lock or a permit can exceed it for longer than roundTrip.
+func (w *Window) waitForLimit(roundTrip time.Duration) {
+	endTime := w.platform.GetMonotonicTime() + 2*roundTrip
+	for w.platform.Sleep(w.background, minProbeInterval) == nil && w.exchangeCount.Load() > w.limit.Load() && w.platform.GetMonotonicTime() < endTime {
+	}
+}
+
 // probeNodes waits for the first answer. It has none if the client is closed, or if all nodes have failed
 // or stay silent. Without a limit, the queue would grow meanwhile, so a late answer first bounds its growth.
 func (w *Window) probeNodes() (result probeResult, isAnswered bool) {
 	mailbox := w.routes.NewMailbox()
 	defer mailbox.Close()
-	result.exchangeCount = w.exchangeCount.Load()
+	startCount := w.exchangeCount.Load()
+	w.completedCount.Store(0)
 	nearestID, partitionID := w.nearestID.Load(), w.slowPartitionID.Load()
 	startTime := w.platform.GetMonotonicTime()
 	dueTime, spreadTime := startTime+max(w.getBaseRoundTrip(), w.variation.getRoundTrip(startTime)), time.Duration(0)
@@ -101,14 +128,16 @@ func (w *Window) probeNodes() (result probeResult, isAnswered bool) {
 		case now < dueTime+maxDelay:
 			wakeTime = dueTime + maxDelay
 		case w.limit.Load() == noLimit:
-			w.setLimit(max(2*result.exchangeCount, w.exchangeCount.Load()))
+			w.setLimit(max(2*startCount, w.exchangeCount.Load()))
 		}
 		delivery, isDelivered := mailbox.Receive(w.background, wakeTime-now)
 		if delivery.Response != nil {
-			if result.nodeID = delivery.Tag; result.nodeID != nearestID {
-				startTime = spreadTime
+			now = w.platform.GetMonotonicTime()
+			result = probeResult{delivery.Tag, now - startTime, w.completedCount.Load()}
+			if result.nodeID != nearestID {
+				result.roundTrip = now - spreadTime
+				result.completedCount = result.completedCount * int64(result.roundTrip) / int64(max(now-startTime, 1))
 			}
-			result.roundTrip = w.platform.GetMonotonicTime() - startTime
 			return result, true
 		} else if isDelivered {
 			pendingCount--

@@ -10,11 +10,9 @@
 // The base round trip is the shortest that the client has seen. Once most responses take 50 ms longer,
 // a task probes the node that had it, with a request that waits for no loop and no lock. If that node is slow,
 // the task also probes the replicas of a partition in use. The first answer counts, so a delay is one that all
-// nodes share. If a delay of over 100 ms changes with the number of exchanges, it is a queue, and they are limited
-// to the number that would have one of 50 ms. Otherwise the path has become longer, and the base round trip with
-// it. A delay that remains at the lowest limit is the path's own variation, and is tolerated while it recurs.
-// A delay of up to 1 s that does not fall with the number also restores the limit, and may then grow by up to 300 ms.
-// Shorter delays raise the limit, and remove it once no call waits.
+// nodes share. A delay of over 100 ms halves the exchanges. If it falls with them, it is the client's own queue.
+// Otherwise the reduction is undone, and a round trip of at least 1 s is tolerated while the delay recurs and no
+// call waits. Shorter delays raise the limit, and remove it once no call waits.
 //
 // # The queue
 //

@@ -1,24 +1,16 @@
 package congestion
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// targetDelay is the queue that a reduced limit aims for, and maxDelay the one that reduces it.
 	targetDelay = 50 * time.Millisecond
 	maxDelay    = 2 * targetDelay
-	// maxPathDelay is the longest delay that is not taken for a queue at once.
-	maxPathDelay = 3 * maxDelay
-	// maxUnrelatedDelay is the longest delay that restores a reduced limit. Beyond it, exchanges that time out lower the count but not the queue.
-	maxUnrelatedDelay = time.Second
+	// minToleratedRoundTrip lets another sender's queue fill a deep buffer without a further reduction of the limit.
+	minToleratedRoundTrip = time.Second
 	// minLimit keeps a link busy, and is also the number of exchanges below which nothing is probed.
 	minLimit = 16
-	// maxUnchangedCount probes with the same delay raise the base round trip, even if minLimit or
-	// exchanges that wait for a lock keep the count from falling.
-	maxUnchangedCount = 4
-	// variationLifetime is how long a pathVariation lasts after the last probe that it explains.
+	// variationLifetime is how long a pathVariation lasts after the last probe that it explains while no call waits.
 	variationLifetime = 10 * time.Second
 )
 
@@ -26,88 +18,56 @@ const (
 type probeResult struct {
 	nodeID    uint64
 	roundTrip time.Duration
-	// exchangeCount is that at the start of the round.
-	exchangeCount int64
-}
-
-// scaleCount returns the number of exchanges whose queue would give the round trip expected, by Little's law.
-func (p probeResult) scaleCount(expected time.Duration) int64 {
-	return max(int64(float64(p.exchangeCount)*float64(expected)/float64(p.roundTrip)), minLimit)
-}
-
-// refutesQueue reports whether the round trip is too long for a queue of the client, which would have shrunk with the count since earlier.
-func (p probeResult) refutesQueue(earlier probeResult) bool {
-	return 3*p.exchangeCount <= 2*earlier.exchangeCount && 10*p.roundTrip >= 9*earlier.roundTrip ||
-		6*p.exchangeCount <= earlier.exchangeCount && 2*p.roundTrip >= earlier.roundTrip
+	// completedCount is the number of exchanges that completed in roundTrip.
+	completedCount int64
 }
 
 // limitController derives the limit from the consecutive probes of one period of congestion.
+//
+// Half the exchanges have half the delay if that is their own queue. Otherwise the limit is removed after two probes.
 type limitController struct {
 	limit int64
-	// reference is the first of the latest slow probes with equal round trips, or zero after a prompt one.
-	reference      probeResult
-	unchangedCount int
-	// minLimitCount is the number of consecutive probes at minLimit.
-	minLimitCount int
-	// maxCount is the highest probeResult.exchangeCount.
-	maxCount int64
-	// peak is the latest probe with at least 3/4 of maxCount.
-	peak probeResult
-	// previousBase, unless it is 0, has been replaced by the round trip of a longer path.
-	previousBase time.Duration
+	// reducedDelay is the delay for which the limit was last reduced, until a probe shows a shorter one. It is otherwise 0.
+	reducedDelay time.Duration
+	// isRepeated is set after a slow probe that has decided nothing by itself.
+	isRepeated bool
 }
 
-// pathVariation is a round trip that a varying path has reached without a queue of the client.
+// pathVariation is a round trip that the path can reach without a queue of the client.
 type pathVariation struct{ roundTrip, expiryTime time.Duration }
 
 // recordProbe updates limit and variation, and returns the new base round trip.
 func (c *limitController) recordProbe(result probeResult, base time.Duration, hasWaiters bool, variation *pathVariation, now time.Duration) time.Duration {
-	delay := result.roundTrip - base
-	if c.minLimitCount++; c.limit > minLimit {
-		c.minLimitCount = 0
-	}
-	if c.maxCount = max(c.maxCount, result.exchangeCount); 4*result.exchangeCount >= 3*c.maxCount {
-		c.peak = result
-	}
-	isUnqueued := c.minLimitCount > 0 && result.exchangeCount <= 2*minLimit || c.minLimitCount >= maxUnchangedCount
-	if delay > maxDelay && delay <= maxUnrelatedDelay && (result.refutesQueue(c.reference) || result.refutesQueue(c.peak)) {
-		// The queue of another sender can keep growing, and each new reduction of limit delays calls for several probes.
-		variation.extendRoundTrip(result.roundTrip+min(delay, maxPathDelay), now)
-		c.limit = max(c.limit, c.maxCount)
-	} else if isUnqueued && delay > targetDelay {
-		variation.extendRoundTrip(result.roundTrip, now)
-	}
-	switch usual := variation.getRoundTrip(now); {
-	case usual > 0 && result.roundTrip <= usual+maxDelay:
-		if c.reference = (probeResult{}); delay > targetDelay {
+	delay, queueDelay := result.roundTrip-base, result.roundTrip-max(base, variation.getRoundTrip(now))
+	switch {
+	case queueDelay <= maxDelay:
+		if *c = (limitController{limit: raiseLimit(c.limit, queueDelay, hasWaiters)}); c.limit == noLimit && delay > maxDelay {
 			variation.expiryTime = now + variationLifetime
 		}
-		c.raiseLimit(max(result.roundTrip-usual-targetDelay, 0), hasWaiters)
-		return base
-	case delay <= maxDelay:
-		c.reference = probeResult{}
-		c.raiseLimit(delay.Abs(), hasWaiters)
-		return min(base, result.roundTrip)
-	case c.limit == noLimit && delay <= maxPathDelay:
-		c.limit, c.reference = max(2*result.exchangeCount, minLimit), result
-		return base
-	case (result.roundTrip - c.reference.roundTrip).Abs() > c.reference.roundTrip/10:
-		// The path was no longer if a queue follows so soon.
-		base, c.previousBase = min(base, cmp.Or(c.previousBase, base)), 0
-		c.limit, c.reference, c.unchangedCount = min(c.limit, result.scaleCount(max(base, usual)+targetDelay)), result, 0
-		return base
+	case c.reducedDelay == 0 && !c.isRepeated && now < variation.expiryTime:
+		// A retransmission delays one probe.
+		c.isRepeated = true
+	case c.reducedDelay == 0 || 4*delay <= 3*c.reducedDelay:
+		*c = limitController{limit: max(min(c.limit, result.completedCount)/2, minLimit), reducedDelay: delay}
+	case !c.isRepeated:
+		// The first probe after a reduction still meets the requests of earlier transactions.
+		c.isRepeated, c.reducedDelay = true, max(c.reducedDelay, delay)
+	default:
+		*c, *variation = limitController{limit: noLimit}, pathVariation{max(result.roundTrip*3/2, minToleratedRoundTrip), now + variationLifetime}
 	}
-	minCount, maxCount := min(result.exchangeCount, c.reference.exchangeCount), max(result.exchangeCount, c.reference.exchangeCount)
-	if c.unchangedCount++; c.unchangedCount < maxUnchangedCount && 2*maxCount < 3*minCount {
-		c.limit = min(c.limit, max(maxCount/2, minLimit))
-		return base
-	}
-	c.limit, c.reference, c.unchangedCount, c.previousBase = max(c.limit, maxCount), probeResult{}, 0, base
-	return result.roundTrip
+	return min(base, result.roundTrip)
 }
 
-func (v *pathVariation) extendRoundTrip(roundTrip, now time.Duration) {
-	*v = pathVariation{max(v.getRoundTrip(now), roundTrip), now + variationLifetime}
+func raiseLimit(limit int64, queueDelay time.Duration, hasWaiters bool) int64 {
+	switch isPrompt := queueDelay <= targetDelay/2; {
+	case limit == noLimit, isPrompt && !hasWaiters:
+		return noLimit
+	case isPrompt:
+		return 2 * limit
+	case hasWaiters:
+		return limit + limit/8
+	}
+	return limit
 }
 
 func (v *pathVariation) getRoundTrip(now time.Duration) time.Duration {
@@ -115,15 +75,4 @@ func (v *pathVariation) getRoundTrip(now time.Duration) time.Duration {
 		return 0
 	}
 	return v.roundTrip
-}
-
-func (c *limitController) raiseLimit(delay time.Duration, hasWaiters bool) {
-	switch isPrompt := delay <= targetDelay/2; {
-	case c.limit == noLimit, isPrompt && !hasWaiters:
-		c.limit = noLimit
-	case isPrompt:
-		c.limit *= 2
-	case hasWaiters:
-		c.limit += c.limit / 8
-	}
 }

@@ -109,3 +109,33 @@ func TestVaryingRoundTripOfClientDoesNotLimitItsRate(t *testing.T) {
 		})
 	}
 }
+
+// Another process's upload fills the buffer of the link, and falls to 70% of it after each loss. A retransmission delays all later packets.
+func TestUploadOfAnotherProcessRefusesNoPayment(t *testing.T) {
+	t.Parallel()
+	const rate, duration, timeout, seedCount = 150, 12 * time.Second, 5 * time.Second, 4
+	const bufferDelay, fillDuration, lossInterval, retransmissionInterval = 600 * time.Millisecond, time.Second, 4 * time.Second, 3 * time.Second
+	for seed := range uint64(seedCount) {
+		runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), paymentKind{isCrossPartition: true}, 1, func(s *overloadScript) {
+			s.setSlowdown(1)
+			s.offerLoad(rate, time.Second, timeout)
+			startTime, retransmissionTime, deliveryTime := s.Now, s.Now+s.DrawDuration(0, retransmissionInterval), s.Now
+			s.Network.AddFilter(false, func(p *sim.Packet) bool {
+				if p.From != s.clientHosts[0].ID {
+					return false
+				}
+				elapsed := s.Now - startTime
+				delay := min(bufferDelay*min(elapsed, fillDuration)/fillDuration, bufferDelay*7/10+bufferDelay*3/10*(elapsed%lossInterval)/lossInterval)
+				if s.Now >= retransmissionTime {
+					delay, retransmissionTime = 2*delay, s.Now+s.DrawDuration(0, 2*retransmissionInterval)
+				}
+				deliveryTime = max(deliveryTime+time.Microsecond, s.Now+delay)
+				s.Schedule(deliveryTime-s.Now, p.Deliver)
+				return true
+			})
+			s.offerLoad(rate, duration, timeout)
+			t.Logf("the slowest payment took %v", s.measureMaxLatency(0))
+			s.requireCommits(0, timeout)
+		})
+	}
+}

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,5 +32,29 @@ func TestClientThatPausesBeforeFirstStatementKeepsItsLocks(t *testing.T) {
 			s.Require(attemptCount == 1, "order %d took %d attempts, expected 1", index, attemptCount)
 		}
 		waiters.requireCommits(0)
+	})
+}
+
+func TestClientWhoseCommitsWaitForLocksOfOtherPartitionKeepsItsLocks(t *testing.T) {
+	t.Parallel()
+	const paymentCount, lockWait = 4, 700 * time.Millisecond
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		other, oldest := newRemoteStream(s, 1), s.BeginWithLocks([]byte("b0"))
+		for index := range paymentCount {
+			payer, payee := fmt.Appendf(nil, "a%d", index), fmt.Appendf(nil, "x%d", index)
+			holder := other.host.StartTask(func() error {
+				return other.store.Run(other.host.Ctx, func(txn *client.Txn) error {
+					_, _, err := txn.GetForUpdate(other.host.Ctx, payee)
+					return errors.Join(err, other.host.Sleep(other.host.Ctx, lockWait))
+				})
+			})
+			s.SleepFor(10 * time.Millisecond)
+			s.RequireSuccess("pay", s.Store.Apply(s.NewContext(), client.Put(payer, nil), client.Put(payee, nil)))
+			s.RequireSuccess("hold the payee", s.WaitForTask("the holder", holder))
+		}
+		other.startRemotePayment()
+		s.SleepFor(time.Second)
+		s.RequireSuccess("commit the oldest transaction", oldest.Commit(s.NewContext(), client.Put([]byte("b0"), nil)))
+		other.runBurst(0)
 	})
 }

@@ -233,3 +233,29 @@ func TestConflictsAreFairBetweenClientsWithWrongClocks(t *testing.T) {
 		})
 	}
 }
+
+// The slow client's load is on partition 2, so the leader of partition 1 sees only one of its transactions.
+func TestSlowClientWithOneTransactionOnNodeYields(t *testing.T) {
+	t.Parallel()
+	const roundTrip, loadDuration = 2 * time.Second, 16 * time.Second
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		healthy, slow := newRemoteStream(s, 1), newRemoteStream(s, 1)
+		s.Control.Go(func() {
+			for endTime := s.Now + loadDuration; s.Now < endTime; s.SleepFor(25 * time.Millisecond) {
+				put := client.Put(fmt.Appendf(nil, "x%d", s.Now), nil)
+				slow.tasks = append(slow.tasks, slow.host.StartTask(func() error { return slow.store.Apply(slow.host.NewTimeoutContext(slow.timeout), put) }))
+			}
+		})
+		s.SleepFor(time.Second)
+		setRoundTrip(s, slow.host.ID, roundTrip)
+		s.SleepFor(loadDuration / 2)
+		slow.startRemotePayment()
+		for s.CountContexts() == 0 {
+			s.SleepFor(10 * time.Millisecond)
+		}
+		healthy.startRemotePayment()
+		maxLatency, _ := healthy.requireCommits(0)
+		s.Require(maxLatency < 400*time.Millisecond, "the healthy client's payment took %v, expected less than 400ms", maxLatency)
+		slow.requireCommits(0)
+	})
+}

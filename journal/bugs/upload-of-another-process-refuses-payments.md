@@ -1,0 +1,31 @@
+# Another process's upload made a Go client refuse payments
+
+**Found by** a model tester. Two earlier repairs of the [congestion limit](../client-congestion.md) had reduced it.
+
+**Symptom.** Beside two TCP uploads on a link of 20 Mbit/s with a buffer of 600 ms, a client of 400 payments/s with a timeout of 5 s failed 10 to 560 of 8,800.
+
+**Cause.** There were two, and most refusals were those of the permits.
+
+- The limit cut the exchanges to those of a 50 ms queue at once, a tenth of what the path needed, and cut them again whenever the delay grew by 300 ms or one probe was retransmitted.
+- With a round trip above 300 ms, no response started a waiting call. Above 500 ms, each waiting call was stale before its grant arrived, and then got 16 permits per round trip from an idle node.
+
+**Fix.** The controller now makes one experiment. It halves the exchanges that completed in a slow probe's round trip. If the delay falls by a quarter, it continues. If two probes show no fall, it removes the limit, and
+tolerates at least 1 s while the delay recurs and no call waits. That replaces five rules, and the base round trip no longer rises. A response that reports room starts up to four waiting calls instead of two, whatever its round trip, and after 250 ms also stale ones.
+
+| Real processes, alternating on a shared machine | Failed of 8,800 | Slowest, s |
+|---|---|---|
+| Before | 563, 252, 201, 142 | 4.9 to 5.0 |
+| After | 0, 0, 0 | 2.0, 3.1, 2.7 |
+| No limit at all, one run | 0 | 2.7 |
+
+Another tester had shown that a burst on the client's own link of 4 Mbit/s made the old controller remove its limit, so that most outcomes were unknown. That script now ends with none unknown.
+
+**What failed.**
+- Judging the experiment by its first probe, by either the delay or the throughput. After a reduction the link carries mostly commits and outcomes, which are larger, so an own queue passed for another's and the tolerance grew to seconds.
+- Restoring the limit by doubling. The queue serves its newest calls first meanwhile, and the oldest were refused.
+- Renewals of a full loop after over 300 ms. The goodput of 100 simulated clients fell from 0.98 to 0.87.
+- Making calls stale later on a slow path, and accumulating unused renewals. Neither lowered the failures.
+
+**Cost.** A wrong judgement tolerates an own queue of 1.1 s for up to 10 s. The experiment still delays calls by about three round trips. With the simulator's window of 16 permits, one seed in 14 fails a payment at 200 per second.
+
+**Test.** `TestUploadOfAnotherProcessRefusesNoPayment`.
