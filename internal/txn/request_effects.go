@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -22,13 +23,16 @@ type requestEffects struct {
 // than the one that c holds. statement is nil for a commit.
 func (m *Manager) mayMisreportDelete(c *transaction, statement *api.Statement, header *api.TransactionHeader) bool {
 	isCopy, page := header.Sequence == c.sequence, c.effects.deletedPage
+	isDetached := header.Sequence>>api.StatementNumberShift != 0
 	if c.effects.progress == logpb.RequestProgress_REQUEST_PROGRESS_UNKNOWN {
 		// A leader of format version 4 has exported c, and may have executed an earlier copy.
-		return isCopy && statement.GetRange().GetDelete()
+		// A further page does not mislead a Go client, unless buffering the mutations again undoes their deletes.
+		bounds := statement.GetRange()
+		isInRange := func(mutation *api.Mutation) bool { return bounds.ContainsKey(mutation.Key) }
+		return isCopy && bounds.GetDelete() && (isDetached || slices.ContainsFunc(statement.Mutations, isInRange))
 	}
 	// After a split, a Go client repeats the delete with a new sequence, up to the end of its range. A detached
 	// caller gets the page of one partition, and cannot learn which rows of the other one are deleted.
-	isDetached := header.Sequence>>api.StatementNumberShift != 0
 	isUnanswered := isCopy || header.Sequence > c.sequence && header.Epoch == 0
 	if page == nil || !isDetached || !isUnanswered {
 		return false

@@ -147,3 +147,20 @@ func TestCopyOfDeleteAbortsAfterHandoffOfFormatVersion4(t *testing.T) {
 	writer.resend(&api.Statement{Mutations: []*api.Mutation{newPut("other", "written")}})
 	f.requireState(writer.commit(), committed)
 }
+
+func TestCopyOfGoClientsDeleteContinuesAfterHandoffOfFormatVersion4(t *testing.T) {
+	for key, expected := range map[string]api.TransactionState{"other": committed, "key1": aborted} {
+		f := newQueueFixture(t)
+		consumer, statement := f.begin(), newRangeDelete("key", "kez", 0)
+		statement.Mutations = []*api.Mutation{newPut(key, "written")}
+		consumer.execute(statement)
+		for _, c := range f.manager.transactions.Members() {
+			c.effects = requestEffects{progress: logpb.RequestProgress_REQUEST_PROGRESS_UNKNOWN}
+		}
+		f.switchLeader()
+		consumer.resend(statement)
+		if f.requireState(consumer.commit(), expected); expected == committed {
+			require.Equal(t, []string{key}, f.listKeys())
+		}
+	}
+}
