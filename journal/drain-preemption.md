@@ -87,4 +87,4 @@ the shared machine that delayed their own new transactions by up to 1.8 s.
 
 ## First requests of queued partitions
 
-A model tester drained a starved node with 450 MB of idle contexts and a light load. Its `Put`s waited for 4.4 to 8.1 s, against 0.7 to 1.3 s before the preemption, because the last partition parked them until all other copies had ended. A partition whose copy has not begun now parks them only in the first second. `TestLongPreemptionAdmitsFirstRequestsOfQueuedPartitions` fails without that. One rerun then had 3.4 s, so **this is only a part of the fix**: an admitted request still gets an eighth of its share, and a running copy parks it.
+A model tester drained a starved node with 450 MB of idle contexts and a light load. Its `Put`s waited for 4.4 to 8.1 s, against 0.7 to 1.3 s before the preemption, because the last partition parked them until all other copies had ended. A partition whose copy has not begun now parks them only in the first second. `TestLongPreemptionAdmitsFirstRequestsOfQueuedPartitions` fails without that. One rerun then had 3.4 s, so **this is only a part of the fix**: an admitted request still gets an eighth of its share, and a running copy parks it. [The latter was the cause](bugs/preempting-copy-parks-new-transactions.md).

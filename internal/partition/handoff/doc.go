@@ -43,8 +43,8 @@
 //
 // The copy is bulk work, but precedes the requests on a node that gives up its leaders while they
 // queue for over 20 ms. If that node also lacks CPU time, or stays overloaded for 700 ms, the copies preempt the requests: those get
-// 4% of the loop and its idle time, new transactions are parked, each handoff is sealed right behind its
-// last chunk, and the peers withhold the appends that no quorum needs. The partitions with the most requests per copied byte start first.
+// 4% of the loop and its idle time, new transactions are parked for the first second, each handoff is sealed right
+// behind its last chunk, and the peers withhold the appends that no quorum needs. The partitions with the most requests per copied byte start first.
 // Up to four partitions of a node copy at once, and the oldest goes first.
 // Contexts that begin or change meanwhile get up to half of the copy. They count in three classes:
 // those above 4 KiB, other new ones, and other old ones. A statement waits while 512 KiB of its

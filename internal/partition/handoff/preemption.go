@@ -12,8 +12,8 @@ import (
 // queued for minOverloadDuration. Its first handoffs end a shorter overload with less delay than preemption.
 const minOverloadBacklog, minOverloadDuration = 2048, 700 * time.Millisecond
 
-// maxQueuedParkDuration is the part of a preemption in which a partition whose copy has not begun parks first requests.
-const maxQueuedParkDuration = time.Second
+// maxParkDuration is the part of a preemption in which a partition with an incomplete copy parks first requests.
+const maxParkDuration = time.Second
 
 // preemptionWindowChunks is how far preempting copies run ahead of the acknowledgements of one
 // target. The kernel's buffers take that much, so the transport need not copy it again.
@@ -48,9 +48,9 @@ func (s *Scheduler) updatePreemption() {
 // preemptsRequests reports whether the copy of s does. Only a transfer relieves the node.
 func (s *Switcher) preemptsRequests() bool { return s.scheduler.IsPreempting() && s.IsTransferring() }
 
-// parksFirstRequests reports whether they wait for the next leader. The wait for other partitions' copies is bounded.
+// parksFirstRequests reports whether they wait for the next leader. The wait for copies, which can take seconds, is bounded.
 func (s *Switcher) parksFirstRequests() bool {
-	return s.preemptsRequests() && (s.attempt.phase >= phaseCopying || s.config.Loop.Now()-s.scheduler.preemptionTime < maxQueuedParkDuration)
+	return s.preemptsRequests() && (s.attempt.phase > phaseCopying || s.config.Loop.Now()-s.scheduler.preemptionTime < maxParkDuration)
 }
 
 // hasPreemptionWindow reports whether the target of s has room for another chunk.

@@ -1,10 +1,12 @@
 package handoff
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -111,5 +113,50 @@ func TestEquallyStarvedNodesKeepTheirLeaders(t *testing.T) {
 			requireDegradations(script, "", "", "")
 		})
 		s.commitRemaining()
+	})
+}
+
+// The contexts stand for 450 MB, and the new transactions for 300 per second.
+func TestLongHandoffOfStarvedNodeDelaysNoNewTransactionForLong(t *testing.T) {
+	t.Parallel()
+	const addedBytes, arrivalInterval, maxLatency = 6500, stormScale * time.Second / 300, 1500 * time.Millisecond
+	const burstIndex, burstCount = 25, 50
+	sim.RunScriptSeeds(t, newStormConfig(), 2, func(script *sim.Script) {
+		s := &storm{Script: script}
+		s.openTransactions()
+		for _, txn := range s.transactions {
+			if s.startWrite(txn, addedBytes); len(s.tasks) == stormPartitionCount {
+				s.waitForTasks()
+			}
+		}
+		s.GetMachine(1).CompetitorCount = quarterCoreCompetitorCount
+		drain := s.Control.StartTask(func() error { return s.Admin.Drain(s.NewContext(), 1) })
+		var latency time.Duration
+		hasPreempted := false
+		for index := 0; !drain.IsDone; index++ {
+			key, startTime := fmt.Appendf(nil, "y%02d/new-%d", index%stormPartitionCount, index), s.Now
+			s.tasks = append(s.tasks, s.Control.StartTask(func() error {
+				defer func() { latency = max(latency, s.Now-startTime) }()
+				return s.Store.Run(s.NewContext(), func(txn *client.Txn) error {
+					if _, _, err := txn.GetForUpdate(s.NewContext(), key); err != nil {
+						return err
+					}
+					return txn.Put(s.NewContext(), key, nil)
+				})
+			}))
+			hasPreempted = hasPreempted || s.GetMachine(1).Process.Node.IsPreempting()
+			if index == burstIndex {
+				// This delays the loop's queue once, as does each pause of a CPU quota.
+				for _, txn := range s.transactions[:burstCount] {
+					s.startWrite(txn, 1)
+				}
+			}
+			s.SleepFor(arrivalInterval)
+		}
+		s.RequireSuccess("drain", s.WaitForTask("the drain", drain))
+		s.Require(hasPreempted, "node 1 has not preempted its requests, expected that after the burst")
+		s.commitRemaining()
+		t.Logf("the slowest new transaction took %v", latency)
+		s.Require(latency <= maxLatency, "a new transaction took %v, expected at most %v", latency, maxLatency)
 	})
 }
