@@ -10,7 +10,7 @@
 - With a round trip above 300 ms, no response started a waiting call. Above 500 ms, each waiting call was stale before its grant arrived, and then got 16 permits per round trip from an idle node.
 
 **Fix.** The controller now makes one experiment. It halves the exchanges that completed in a slow probe's round trip. If the delay falls by a quarter, it continues. If two probes show no fall, it removes the limit, and
-tolerates at least 1 s while the delay recurs and no call waits. That replaces five rules, and the base round trip no longer rises. A response that reports room starts up to four waiting calls instead of two, whatever its round trip, and after 250 ms also stale ones.
+tolerates at least 1 s while the delay recurs and no call waits. That replaces five rules, and the base round trip no longer rises. A response that reports room starts waiting calls whatever its round trip: two, or four after 150 ms, and after 250 ms also stale ones.
 
 | Real processes, alternating on a shared machine | Failed of 8,800 | Slowest, s |
 |---|---|---|

@@ -8,7 +8,8 @@
 // While a loop has room, the client assumes as many permits as the last response reported, or 64
 // before any response. Otherwise it queues new calls, and one task per loop sends AcquirePermits.
 // Each response that renews its request's permit starts the next waiting call, unless it took over
-// 300 ms. One that reports room starts up to four. So neither the number of clients nor their distance limits the rate.
+// 300 ms. One that reports room starts two, or four after 150 ms. So neither the number of clients
+// nor their distance limits the rate.
 //
 // While a loop reports a queue of first requests, up to two calls wait for 400 ms for the renewal of a
 // permit that is in that queue, before the client asks for one.

@@ -28,9 +28,10 @@ const (
 	shortQueueLength = 512
 	// maxRenewalRoundTrip bounds the queues that a full loop cannot see, such as those in its sockets.
 	maxRenewalRoundTrip = 300 * time.Millisecond
-	// maxGrowthFactor is the number of waiting calls that one response of a loop with room starts. A
-	// distant client regains its rate by that factor in each round trip.
-	maxGrowthFactor = 4
+	// growthFactor is the number of waiting calls that one response of a loop with room starts, so the rate
+	// grows by it in each round trip. One of minDistantRoundTrip or more counts as two.
+	growthFactor        = 2
+	minDistantRoundTrip = 150 * time.Millisecond
 	// With a round trip above minStaleRoundTrip, calls become stale even if the loop has room for all.
 	minStaleRoundTrip = maxFreshWait / 2
 	// maxRenewalWaiterCount is the number of calls that may wait for a renewal instead of asking for permits.
@@ -191,7 +192,11 @@ func (l *remoteLoop) observeCompletion(permit api.Permit, response *api.Response
 		return
 	}
 	l.observeWindow(response)
-	switch count := min(response.FreePermitCount, maxGrowthFactor); {
+	factor := uint32(growthFactor)
+	if roundTrip >= minDistantRoundTrip {
+		factor *= growthFactor
+	}
+	switch count := min(response.FreePermitCount, factor); {
 	case count == 0, count == 1 && roundTrip > maxRenewalRoundTrip && !response.HasRequestQueue:
 	case l.fresh.count.Load() > 0:
 		l.freeCount.Add(-int64(count))
