@@ -58,23 +58,29 @@ func TestCommitsResumeBeforeReturnedVoterHasAppliedItsBacklog(t *testing.T) {
 	})
 }
 
+// crashAfterPromotion returns the longest latency after a crash early in another node's catch-up, at 60% of the capacity.
+func (s *overloadScript) crashAfterPromotion() time.Duration {
+	const absence, loadDuration = 30 * time.Second, 12 * time.Second
+	rate := 0.6 * s.measureCapacity()
+	s.GetMachine(3).CrashProcess(sim.CrashKill)
+	s.offerLoad(rate, absence, paymentTimeout)
+	s.GetMachine(3).StartProcess()
+	s.Control.Go(func() { s.offerLoad(rate, loadDuration, paymentTimeout) })
+	waitForPromotions(s.Script)
+	startTime := s.Now
+	s.GetMachine(2).CrashProcess(sim.CrashKill)
+	s.SleepFor(loadDuration)
+	return s.measureMaxLatency(startTime)
+}
+
 // Expected to fail: at 60% of the capacity, a crash early in another node's catch-up must not delay payments by over 5 s.
 func TestKnownIssueCrashDuringCatchUpDelaysPayments(t *testing.T) {
 	t.Parallel()
-	const absence, loadDuration, maxLatency = 30 * time.Second, 12 * time.Second, 5 * time.Second
-	sim.SearchSeedsForKnownIssue(t, 5, func(seed uint64) (isShown bool, actual any) {
+	const maxLatency = 5 * time.Second
+	sim.SearchSeedsForKnownIssue(t, 20, func(seed uint64) (isShown bool, actual any) {
 		var latency time.Duration
 		runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKind{isOneShot: true, isCrossPartition: true}, 1, func(s *overloadScript) {
-			rate := 0.6 * s.measureCapacity()
-			s.GetMachine(3).CrashProcess(sim.CrashKill)
-			s.offerLoad(rate, absence, paymentTimeout)
-			s.GetMachine(3).StartProcess()
-			s.Control.Go(func() { s.offerLoad(rate, loadDuration, paymentTimeout) })
-			waitForPromotions(s.Script)
-			startTime := s.Now
-			s.GetMachine(2).CrashProcess(sim.CrashKill)
-			s.SleepFor(loadDuration)
-			latency = s.measureMaxLatency(startTime)
+			latency = s.crashAfterPromotion()
 		})
 		return latency > maxLatency, latency
 	})
