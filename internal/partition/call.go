@@ -234,7 +234,7 @@ func (r *replica) dispatchCall(c *call) {
 		r.worker.redirect(c, r.getRoute())
 	case c.parkTime == 0:
 		c.parkTime = r.worker.loop.Now() + 1
-		if l := r.leader; l != nil && l.switcher.IsPaused() {
+		if l := r.leader; l != nil && (l.switcher.IsPaused() || !l.isServing()) {
 			r.worker.permits.HoldParkedSlot(&c.parkedSlot, c.request)
 		}
 		r.worker.activateReplica(r)

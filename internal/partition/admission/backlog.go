@@ -8,9 +8,11 @@ const (
 	// maxStaleInterval is the longest time from a pause to its first stale call, and between two
 	// stale calls of one backlog. It is twice the wait that makes a call stale.
 	maxStaleInterval = time.Second
-	// maxShortBacklog is the work up to which stale calls precede fresh ones. They have waited for
-	// half a second, so in the order of arrival they start within the 2 s that a switch may take.
+	// maxShortBacklog is the work by which stale calls may outgrow the backlog of their pause, and
+	// still precede fresh ones. Further growth is an overload.
 	maxShortBacklog = time.Second
+	// maxAccumulationTime bounds the part of a backlog's life in which stalls explain its growth.
+	maxAccumulationTime = 5 * time.Second
 	// minLongBacklogDuration is how long a backlog exceeds that before it is long. It lets the
 	// rate of permits recover from a pause.
 	minLongBacklogDuration = 2 * maxGrantInterval
@@ -27,7 +29,7 @@ const (
 // permitBacklog tracks the size and the origin of the calls that wait in the clients.
 //
 // Near the capacity, little is spare. If the stale calls of a pause got only that, half a second
-// would delay them for many seconds. They therefore go first, unless they are too many.
+// would delay them for many seconds. They therefore go first, unless their number keeps growing.
 type permitBacklog struct {
 	// freshCount and staleCount sum the latest counts of the connections with a queued request.
 	freshCount, staleCount int
@@ -39,7 +41,10 @@ type permitBacklog struct {
 	// A backlog that starts before stallDeadline follows a stall or a failover. pauseDeadline
 	// also covers planned switches.
 	stallDeadline, pauseDeadline time.Duration
-	// shortTime is when the backlog was last within maxShortBacklog, or the loop stalled. isLong is
+	// pauseCount is the highest staleCount in the backlog's first second, or just after a stall. The
+	// first second covers the calls that have followed a leader from another loop.
+	pauseCount int
+	// shortTime is when the backlog was last short, or the loop stalled. isLong is
 	// set from minLongBacklogDuration after that, until the backlog ends.
 	shortTime time.Duration
 	isLong    bool
@@ -65,15 +70,22 @@ func (b *permitBacklog) recordPause(now time.Duration, isStall bool) {
 
 func (b *permitBacklog) recordTurn(now time.Duration, isStalled, hasStaleCalls bool) {
 	if now-b.staleTime > maxStaleInterval {
-		b.startTime, b.shortTime, b.isLong = now, now, false
+		b.startTime, b.shortTime, b.isLong, b.pauseCount = now, now, false, 0
 	}
 	if hasStaleCalls {
 		b.staleTime = now
 	}
-	if isStalled || !b.exceedsWork(b.staleCount, maxShortBacklog) {
+	if now < max(b.startTime+maxStaleInterval, min(b.stallDeadline, b.startTime+maxAccumulationTime)) {
+		b.pauseCount = max(b.pauseCount, b.staleCount)
+	}
+	if isStalled || b.isShort() {
 		b.shortTime = now
 	}
 	b.isLong = b.isLong || now-b.shortTime > minLongBacklogDuration
+}
+
+func (b *permitBacklog) isShort() bool {
+	return !b.exceedsWork(b.staleCount-b.pauseCount, maxShortBacklog)
 }
 
 // exceedsWork reports whether the loop needs more than duration for callCount calls.
@@ -91,7 +103,12 @@ func (b *permitBacklog) followsStall() bool { return b.startTime < b.stallDeadli
 
 // hasPrecedence reports whether the stale calls are the short backlog of a pause.
 func (b *permitBacklog) hasPrecedence() bool {
-	return b.startTime < b.pauseDeadline && !b.isLong && !b.exceedsWork(b.staleCount, maxShortBacklog)
+	return b.startTime < b.pauseDeadline && !b.isLong && b.isShort()
+}
+
+// isDraining reports whether the stale calls have precedence, and are few or fewer than after their pause.
+func (b *permitBacklog) isDraining() bool {
+	return b.hasPrecedence() && (b.staleCount < b.pauseCount || !b.exceedsWork(b.staleCount, maxShortBacklog))
 }
 
 // takeStaleTurn reports whether stale calls with precedence get the free permits of this turn.

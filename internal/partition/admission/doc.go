@@ -7,7 +7,7 @@
 // # The window
 //
 // The window holds the loop's queued requests, its unapplied proposals, the permits that it has
-// granted, and their requests while a switch parks them. A slow processor, log, follower or apply
+// granted, and their requests while a leader parks them. A slow processor, log, follower or apply
 // therefore fills it, and idle transactions and lock waiters do not. Its size is a minimum, 64 by
 // default, plus what the loop completes in 10 ms and one base latency, which is its fastest recent
 // replication, up to 100 ms.
@@ -58,8 +58,8 @@
 // A stall is a failover, a change in a voter's health, or a proposal that took 250 ms. It does not
 // count as overload, and a backlog that begins within a second of a pause has its own rules:
 //
-//   - After a switch or a stall, stale calls for at most 1 s of work go first in three of four
-//     turns, so the order stays close to that of arrival. After a stall, further ones get the
+//   - After a switch or a stall, stale calls go first in three of four turns, so the order stays
+//     close to that of arrival. That ends if they grow by a further 1 s of work. After a stall, they then get the
 //     window up to three quarters of its minimum below its size.
 //   - After a stall, the overload is lasting only after 15 s at 1.25 times the capacity or more, and
 //     later in proportion to a smaller excess.

@@ -34,7 +34,7 @@ func (d *overloadDetector) recordTurn(now time.Duration, isSaturated, isStalled,
 	switch d.starvedDuration -= recoveryFactor * (elapsed - saturated); {
 	case d.isLasting:
 		d.starvedDuration += saturated
-	case !hasStaleCalls || isStalled || backlog.hasPrecedence():
+	case !hasStaleCalls || isStalled || backlog.isDraining():
 	case backlog.followsStall():
 		// A backlog that does not grow is no overload, however long it lasts.
 		d.starvedDuration += time.Duration(float64(saturated) * backlog.getExcess() / stallSlowdown)

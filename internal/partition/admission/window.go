@@ -61,7 +61,7 @@ type Window struct {
 	queuedCount atomic.Int64
 	// proposalCount is the number of proposals that are not yet applied.
 	proposalCount int
-	// parkedCount is the number of requests with a granted permit that wait for the end of a switch.
+	// parkedCount is the number of requests with a granted permit that wait for the end of a switch or a takeover.
 	parkedCount int
 	// grantCount decays with the target delay, since a client need not use its grants.
 	// completedCount, of requests and proposals, decays smoothingFactor times slower.
@@ -190,11 +190,11 @@ func (w *Window) RecordDequeue(request *api.Request) {
 	}
 }
 
-// ParkedSlot is one request's part of the window while a switch parks it.
+// ParkedSlot is one request's part of the window while a leader parks it.
 type ParkedSlot struct{ isHeld bool }
 
-// HoldParkedSlot takes a request that the pause of a switch parks. The loop is idle meanwhile, and would
-// otherwise grant a backlog for the successor. Only a granted permit counts, so that below the
+// HoldParkedSlot takes a request that a switch or a takeover parks. The loop is idle meanwhile, and would
+// otherwise grant a whole backlog at once. Only a granted permit counts, so that below the
 // capacity a pause does not delay the loop's other partitions.
 func (w *Window) HoldParkedSlot(slot *ParkedSlot, request *api.Request) {
 	if request.Permit == api.Permit_PERMIT_GRANTED {

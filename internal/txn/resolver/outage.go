@@ -152,8 +152,10 @@ func (s *Service) resolveInSweep(r *Record, forcesOutcome bool) {
 
 // getFirstRoundDelay returns how long r is prepared before a sweep resolves it. The coordinator announces
 // what it resolves, so the many other participants of a wide transaction ask only to force its outcome.
+// A live client sends the outcome itself, and after a stall the rounds would delay thousands of those.
 func (s *Service) getFirstRoundDelay(r *Record) time.Duration {
-	if len(r.Participants) >= wideParticipantCount && r.ID.HomePartitionID() != s.leader.PartitionID {
+	isDriven := r.Owner.GetLeaseKey().HasSession() && !r.hasAbortReport && !r.Owner.IsAwaited() && !s.transactions.HasLostLease(r)
+	if isDriven || len(r.Participants) >= wideParticipantCount && r.ID.HomePartitionID() != s.leader.PartitionID {
 		return service.AbandonedDelay
 	}
 	return service.SweepInterval

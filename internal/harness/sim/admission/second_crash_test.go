@@ -73,6 +73,18 @@ func (s *overloadScript) crashAfterPromotion() time.Duration {
 	return s.measureMaxLatency(startTime)
 }
 
+// Commits stall for over 2 s, and one node then leads both partitions for another second.
+func TestBacklogOfCrashDuringCatchUpKeepsItsOrder(t *testing.T) {
+	t.Parallel()
+	const maxLatency = 7 * time.Second
+	for seed := range uint64(3) {
+		runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), paymentKind{isOneShot: true, isCrossPartition: true}, 1, func(s *overloadScript) {
+			t.Logf("the slowest payment took %v", s.crashAfterPromotion())
+			s.requireCommits(0, maxLatency)
+		})
+	}
+}
+
 // Expected to fail: at 60% of the capacity, a crash early in another node's catch-up must not delay payments by over 5 s.
 func TestKnownIssueCrashDuringCatchUpDelaysPayments(t *testing.T) {
 	t.Parallel()
