@@ -11,3 +11,12 @@
   - [Deletes did not wait for followers](deletes-exhaust-small-disks.md). With 64 callers on three disks of 1,000 MiB, one node briefly had about 10 MiB (2 of 2 runs).
 - **Not explained:** after another program had left 2 MiB, 32 callers with small deletes also kept a node at 7 to 15 MiB for 15 s or more, while its log grew (1 of 5 runs without this fix, 3 of 7 with it). The one run that lasted longer recovered after 35 s.
 - **Tests:** `TestExhaustedDiskBoundsLargeCommitRecords` and `TestDeletesWaitForIntentResolutionsOnFullDisk` fail without the fix.
+
+## The prepare records of refused transactions
+
+- **Symptom:** another program left 2 MiB of 600, and 128 callers each applied 1 MB of deletes on ten partitions with one put, which was refused. Free space fell from about 75 to 8 MiB for seconds (1 run).
+- **Cause:** each checkpoint flushed the prepare records. The tombstones that followed them were tiny, so no flush waited for their compaction.
+- **Fix:** on an exhausted disk, a flush first compacts any stored tombstones, for at most a second if they are below 8 MiB.
+- **Measured:** the lowest sample had 34 MiB free (1 run). Three such nodes of 700 MiB deleted 200,000 rows of 1 KB in 53 s, and writes resumed (1 run).
+- **Cost:** up to a second per flush on an exhausted disk, which slows scattered deletes.
+- **Test:** `TestFlushOnExhaustedDiskCompactsFewTombstonesFirst` fails without the fix.

@@ -19,6 +19,7 @@ Fixed from format version 5 on, by [an abort fence](#the-abort-fence). An earlie
 - **Mechanism:** such an abort has a key of its own. After 256 of them, the next entry raises a replicated start time to a minute behind the clock, or 10 s on an exhausted disk, and one range deletion removes the aborts below it. No context opens for an ID below the fence, and a status query answers `aborted` from it. A context that is open has never had an abort, so a long transaction of deletes continues.
 - **Wrong clocks:** an abort by the fence carries an `ExpiryBound`, so a client whose clock is behind, also a released one, starts its IDs above the fence. An ID from a clock that is ahead is stored for that much longer.
 - **Rejected:** a fence at the present time needs no records, but aborts the deletes that are in transit. Shedding below a floor of free space brings back the three bugs above. A shorter retention answers `expired` for commits.
+- **Measured:** on one real node with an exhausted disk, the state stayed between 63 and 67 MiB during 1.59 million refused detached commits in 60 s (1 run).
 - **Cost:** under a flood of refusals, an older transaction cannot begin to use the partition, or be rebuilt there. The cause of a deleted abort is lost. A temporary abort takes a key instead of about 20 bytes in a block.
 - **Still open:** a commit's outcome must stay, also if it only reads several partitions or deletes absent keys (`TestKnownIssueCommitsWithoutWritesAreStoredWithoutBound`).
 - **Tests:** `TestExhaustedDiskBoundsOutcomesOfRefusedTransactions` fails without the fix. `TestAbortFenceSeeds` checks histories with a fence a few milliseconds behind the clock, and finds the planted bug.

@@ -150,3 +150,19 @@ func TestFlushOnExhaustedDiskCompactsStoredTombstonesFirst(t *testing.T) {
 	}
 	require.Empty(t, readRows(t, engine.NewIterator(fullSpan)))
 }
+
+func TestFlushOnExhaustedDiskCompactsFewTombstonesFirst(t *testing.T) {
+	const rowCount = 1000
+	engine := openPebbleWith(t, PebbleOptions{
+		Space: &lowSpaceMonitor{}, garbageCheckInterval: time.Hour, DiskBytes: 1 << 40,
+		fileSystem: &scriptedDisk{vfs.NewMem(), func(string) uint64 { return maxReserveBytes / 4 }},
+	})
+	writeIndexedRows(engine, rowCount, 100)
+	deleteIndexedRows(engine, rowCount, rowCount/4)
+	engine.Flush()
+	require.NotZero(t, engine.sumTombstoneBytes())
+	commitRows(engine, model{"later": "value"})
+	engine.Flush()
+	// A busy machine may finish the compaction only after the flush.
+	require.Eventually(t, func() bool { return engine.sumTombstoneBytes() == 0 }, 10*time.Second, time.Millisecond)
+}

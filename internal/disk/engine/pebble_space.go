@@ -33,6 +33,8 @@ const (
 	maxStoredTombstoneBytes = 8 << 20
 	// reclaimStallTimeout allows for several halvings of a compaction that does not fit.
 	reclaimStallTimeout, reclaimRetryDelay = 30 * time.Second, 10 * time.Millisecond
+	// briefReclaimTimeout is how long a flush waits for the compaction of fewer tombstones than that.
+	briefReclaimTimeout = time.Second
 	// blobRewriteCategory is Pebble's mark on the output of a blob file's rewrite.
 	blobRewriteCategory = "pebble-blob-file-rewrite"
 	// blobRewriteAge is how long a partly deleted blob file keeps its space at least. Pebble
@@ -125,12 +127,19 @@ func (p *Pebble) reclaimBeforeFlush(ctx context.Context, flushBytes int) {
 		if tombstoneBytes < minBytes {
 			minBytes, deadline = tombstoneBytes, time.Now().Add(reclaimStallTimeout)
 		}
-		if tombstoneBytes <= maxStoredTombstoneBytes || time.Now().After(deadline) {
+		if time.Now().After(deadline) {
 			return
+		}
+		// A few tombstones may still delete large values, such as the prepare records of refused transactions.
+		isBrief := tombstoneBytes <= maxStoredTombstoneBytes
+		if isBrief {
+			deadline = time.Now().Add(briefReclaimTimeout)
 		}
 		passContext, cancel := context.WithDeadline(ctx, deadline)
 		p.compactDeletions(passContext, func() bool { return passContext.Err() == nil && isNeeded() })
-		cancel()
+		if cancel(); isBrief {
+			return
+		}
 	}
 }
 
