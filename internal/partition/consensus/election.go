@@ -32,6 +32,9 @@ const (
 	maxBackoffShift = 5
 	// pacedRetryDelay is the time after which a postponed campaign is tried again.
 	pacedRetryDelay = 100 * time.Millisecond
+	// queuePassCount is how often an election waits in the queues of loops: the requests, the answers
+	// and the syncs of the pre-vote, the vote and the first append.
+	queuePassCount = 8
 )
 
 // Scheduler is shared by the elections of one event loop.
@@ -149,19 +152,26 @@ func (e *Election) ScheduleCampaign(electorate Electorate, campaign func()) {
 		return
 	}
 	e.deadline = deadline
-	loop.After(delay+1, func() { e.handleTimer(deadline, campaign) })
+	loop.After(delay+1, func() { e.handleTimer(deadline, delay, campaign) })
 }
 
 // handleTimer postpones a repeated campaign while the loop has many. Each discards the
-// votes of the previous one, which may only be queued.
-func (e *Election) handleTimer(deadline time.Duration, campaign func()) {
+// votes of the previous one, which may only be queued. delay is the result of drawDelay.
+func (e *Election) handleTimer(deadline, delay time.Duration, campaign func()) {
 	switch s := e.scheduler; {
 	case e.deadline != deadline:
-	case e.failureCount > 0 && !s.pacer.AllowRetry(s.Loop.Now(), deadline):
-		s.Loop.After(pacedRetryDelay, func() { e.handleTimer(deadline, campaign) })
+	case delay > 0 && s.mayHaveQueuedElection(deadline-delay) || e.failureCount > 0 && !s.pacer.AllowRetry(s.Loop.Now(), deadline):
+		s.Loop.After(pacedRetryDelay, func() { e.handleTimer(deadline, delay, campaign) })
 	default:
 		campaign()
 	}
+}
+
+// mayHaveQueuedElection reports whether the loop's queue is so long that an election which began at startTime
+// cannot have ended. Another campaign would then interrupt that one, and lengthen the queue.
+func (s *Scheduler) mayHaveQueuedElection(startTime time.Duration) bool {
+	queueDelay := s.Loop.GetClassDelay(eventloop.ClassUrgent)
+	return queueDelay > pacedRetryDelay && s.Loop.Now()-startTime < queuePassCount*queueDelay
 }
 
 // drawDelay returns the time until this voter's turn, which includes a random backoff.
