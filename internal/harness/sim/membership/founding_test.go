@@ -2,7 +2,6 @@ package membership
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
@@ -18,14 +17,12 @@ func foundCluster(seed uint64, replicasPerCore int) error {
 	return sim.RunScenario(seed, sim.GetTraceWriter(), func(c *sim.Cluster) { c.StartNodes(config) }).Failure
 }
 
-// Expected to fail: a cluster with 30,000 replicas per core must complete its first elections.
-func TestKnownIssueFoundingOfManyReplicasStalls(t *testing.T) {
+// The loops' queues are longer than any timeout of an election.
+func TestFoundingOfManyReplicasCompletesElections(t *testing.T) {
 	t.Parallel()
-	sim.SearchSeedsForKnownIssue(t, sim.ScriptSeedCount, func(seed uint64) (isShown bool, actual any) {
-		if err := foundCluster(seed, 3000); err != nil {
-			t.Fatalf("seed %d failed with 3,000 replicas per core %v", seed, err)
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+min(*sim.SeedCount, sim.ScriptSeedCount); seed++ {
+		if err := foundCluster(seed, 30_000); err != nil {
+			t.Fatalf("seed %d failed %v", seed, err)
 		}
-		err := foundCluster(seed, 30_000)
-		return strings.Contains(fmt.Sprint(err), "that all partitions are healthy"), err
-	})
+	}
 }
