@@ -27,3 +27,14 @@ No answer contradicts an omitted payment: its status is `expired`, and the repor
 and period, and each half payment to be listed as incomplete or to be inside a named span. In 200 seeds, 737 half
 payments were listed, 45 were inside a span, and none was neither. `TestReportNamesRangeAndPeriodOfPaymentLongBeforeSplit`
 covers the second case.
+
+## Keeping the records for an absent replica
+
+In the script `recover-report-omits-half-payment`, the only surviving replica was stopped for longer than the retention. Its leader could
+hold back the purge of all partitions for that long, as it does for a prepared transaction. That was rejected on paper:
+
+- In a cluster of three nodes, nothing replaces a dead one. The outcomes would then fill the two other disks, so one failure would stop all writes. Any limit restores the gap.
+- With a spare node, the absent replica is replaced after five minutes and no longer holds anything back. It can still be the only survivor a day later.
+- An old copy of a disk, or no disk, holds nothing back either.
+
+The script's report names both ranges with the reason `expired`, and a period that contains the payment.

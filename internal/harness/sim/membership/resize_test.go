@@ -10,6 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -104,4 +105,46 @@ func TestJointRemovalWaitsForStayingVotersWithEmptyDisks(t *testing.T) {
 		s.GetMachine(1).RestartFrom(sim.NewDiskImage())
 		s.RequireValue(s.Store, sim.FirstKey, "paid")
 	})
+}
+
+// Expected to fail: two of three zones run, so both partitions must serve. Format version 4 has no joint quorum for two replicas.
+func TestKnownIssueGrowthBeforeFormatVersion5HasTwoOfFourVotersInOneZone(t *testing.T) {
+	t.Parallel()
+	config := newThreeZoneConfig(api.ReplicaCount)
+	config.FormatVersion = uint32(format.JointResizes) - 1
+	sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
+		changeReplicaCount(s, api.MaxVoterCount)
+		s.WaitForVoterCount(1, api.ReplicaCount+1)
+		lostIDs := []uint64{1, 4}
+		if partition := s.LocatePartition(1).Partition; !partition.HasVoter(1) || !partition.HasVoter(4) {
+			lostIDs = []uint64{3, 5}
+		}
+		for _, id := range lostIDs {
+			s.GetMachine(id).CrashProcess(sim.CrashPowerLoss)
+		}
+		err := s.Store.Put(s.Control.NewTimeoutContext(2*sim.SettleDuration), sim.FirstKey, nil)
+		s.ExpectKnownIssue(err != nil, err)
+	})
+}
+
+// The dead voter is demoted, so four voters remain before the change too. Each later configuration must tolerate the zones that those do.
+func TestShrinkageBesideDeadNodeToleratesZonesThatItsStartDoes(t *testing.T) {
+	t.Parallel()
+	for _, deadID := range []uint64{1, 2} {
+		sim.RunScriptSeeds(t, newThreeZoneConfig(api.MaxVoterCount), 2, func(s *sim.Script) {
+			s.GetMachine(deadID).CrashProcess(sim.CrashKill)
+			s.WaitForVoterCount(1, api.MaxVoterCount-1)
+			start := s.LocatePartition(1).Partition
+			s.RequireSuccess("declare the loss", s.Admin.DeclareLost(s.NewContext(), []uint64{deadID}))
+			changeReplicaCount(s, api.ReplicaCount)
+			for partition := start; len(partition.ListReplicas()) > api.ReplicaCount; s.SleepFor(time.Millisecond) {
+				partition = s.LocatePartition(1).Partition
+				for _, zone := range []string{"east", "north", "west"} {
+					isRunning := func(id uint64) bool { return id != deadID && s.GetMachine(id).Config.Node.Zone != zone }
+					s.Require(partition.CanAcknowledge(isRunning) || !start.CanAcknowledge(isRunning), "{%v} needs the zone %q, although {%v} does not", partition, zone, start)
+				}
+			}
+			s.GetMachine(deadID).StartProcess()
+		})
+	}
 }

@@ -145,3 +145,19 @@ func TestExhaustedLearnerProvidesThirdCopyOfDeletes(t *testing.T) {
 		})
 	}
 }
+
+// Expected to fail: four of five replicas run, so a delete must succeed. The catch-up would take a learner's last space.
+func TestKnownIssueLaggingExhaustedLearnersSupplyNoThirdCopy(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, sim.NewFiveVoterConfig(), 1, func(s *sim.Script) {
+		s.SetDisksFull(true, false, 4, 5)
+		s.WaitForVoterCount(1, 3)
+		for range 40 {
+			s.PutValue(sim.FirstKey, strings.Repeat("v", 500_000))
+		}
+		s.GetMachine(3).CrashProcess(sim.CrashKill)
+		err := s.Store.Delete(s.Control.NewTimeoutContext(2*sim.SettleDuration), sim.FirstKey)
+		s.ExpectKnownIssue(err != nil, err)
+		s.SetDisksFull(false, false, 4, 5)
+	})
+}
