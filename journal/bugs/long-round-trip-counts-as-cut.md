@@ -25,7 +25,9 @@ A dial's timeout doubles after each expiry, up to 5 s, and otherwise follows the
 
 ## Still open
 
-With a round trip of 3 s on real sockets, the 24 partitions still stopped for 32 s. The dials took 11 to 15 s to reach a sufficient timeout, and the peer was then suspected every few seconds although its connection stayed up. TCP probably takes the delay for losses, and delivers the pings in batches. Adding the round trip to the echo's timeout made those suspicions rarer but left the gap at 32 s, so I removed it. `TestKnownIssuePeerWithRoundTripOfSecondsIsSuspected` shows the batches.
+With a round trip of 3 s on real sockets, the 24 partitions still stopped for 32 s. The dials took 11 to 15 s to reach a sufficient timeout, and the peer was then suspected every few seconds although its connection stayed up. TCP probably takes the delay for losses, and delivers the pings in batches. Adding the round trip to the echo's timeout made those suspicions rarer but left the gap at 32 s, so I removed it.
+
+A later change tolerates the batches after all: a lasting round trip above 650 ms extends both the echo's timeout and that of silence, and delays the detection of that peer's failure by as much. `TestPeerWithRoundTripOfSecondsIsNotSuspected` fails without it. It was not run on real sockets, for lack of `netem`, and leaves the dials as they were.
 
 ## Cost
 

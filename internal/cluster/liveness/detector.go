@@ -116,7 +116,7 @@ func (d *Detector) Tick(progress Progress, now time.Duration) {
 			peer.silenceTime = min(peer.silenceTime+gap, now)
 			peer.healthyTime = min(peer.healthyTime+gap, now)
 		}
-		if now-peer.echoTime >= echoTimeout || now >= d.getSilenceDeadline(peer) {
+		if now-peer.echoTime >= echoTimeout+peer.getBatchDelay() || now >= d.getSilenceDeadline(peer) {
 			peer.isReachable = false
 		}
 		if !peer.isMonitored && now >= peer.replyDeadline {
@@ -138,7 +138,16 @@ func (d *Detector) PlanNextTick(wallTime int64) time.Duration {
 
 func (d *Detector) getSilenceDeadline(peer *peerState) time.Duration {
 	delay := max(d.monitor.scheduling.getHighest(), peer.roundTrip, time.Duration(peer.last.GetLinkLatency()))
-	return peer.silenceTime + minSilenceTimeout + silenceDelayFactor*min(delay, echoTimeout)
+	return peer.silenceTime + minSilenceTimeout + silenceDelayFactor*min(delay, echoTimeout) + peer.getBatchDelay()
+}
+
+// getBatchDelay returns the gap between two pings that the lasting round trip explains. Once that exceeds echoTimeout,
+// TCP has taken it for losses, and its smallest congestion window delivers one batch per round trip.
+func (p *peerState) getBatchDelay() time.Duration {
+	if roundTrip := p.roundTrips.getLowest(); roundTrip > echoTimeout {
+		return roundTrip
+	}
+	return 0
 }
 
 // ListSilenceDeadlines returns the times before the next tick at which to call
