@@ -74,7 +74,7 @@ func TestLeaderWithLongRoundTripHandsOff(t *testing.T) {
 }
 
 // With its smallest congestion window, TCP delivers the pings in one batch per round trip.
-func TestKnownIssuePeerWithRoundTripOfSecondsIsSuspected(t *testing.T) {
+func TestPeerWithRoundTripOfSecondsIsNotSuspected(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 3 * time.Second
 	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
@@ -93,7 +93,9 @@ func TestKnownIssuePeerWithRoundTripOfSecondsIsSuspected(t *testing.T) {
 			s.RequireSuccess("get a node's status", err)
 			suspicionCount += len(status.UnreachableIds)
 		}
-		s.ExpectKnownIssue(suspicionCount > 0, suspicionCount)
+		s.Require(suspicionCount == 0, "node 2 has suspected a peer in %d polls, expected 0", suspicionCount)
+		s.GetMachine(3).CrashProcess(sim.CrashKill)
+		s.PutValue(sim.SecondKey, "written")
 		setRoundTrip(s, 1, 0)
 	})
 }
