@@ -4,14 +4,10 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/cluster/liveness"
 	"github.com/handoffdb/handoffdb/internal/partition/membership"
-	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // CanUseReceipts implements cleanstop.Node.
-func (n *Node) CanUseReceipts() bool {
-	metadata := n.directory.GetRoute(api.MetadataPartitionID).GetPartition()
-	return !n.isExcluded() && n.directory.IsActive(format.StopReceipts) && len(metadata.GetVoters())+len(metadata.GetLearners()) >= api.MaxVoterCount
-}
+func (n *Node) CanUseReceipts() bool { return !n.isExcluded() && n.directory.AllowsReceipts() }
 
 // ListPeers implements cleanstop.Node.
 func (n *Node) ListPeers() (memberIDs, absentIDs []uint64) {

@@ -14,6 +14,17 @@ func (r *replica) reportLivenessChange(previous liveness.View) {
 	}
 }
 
+// describeLiveness confirms no death while the replica is about to get a stop receipt. It might not acknowledge
+// the demotion any more, and an uncommitted one voids the receipt.
+func (r *replica) describeLiveness() *peerpb.LivenessReport {
+	w := r.worker
+	report := membership.DescribeLiveness(r.descriptor, w.view)
+	if report != nil && w.replicaStore.isStopping.Load() && w.directory.AllowsReceipts() && r.rejoin.DescribeStop() != nil {
+		report.DeadIds = nil
+	}
+	return report
+}
+
 // sendHeartbeatResponse answers no particular heartbeat, and so confirms no leadership.
 func (r *replica) sendHeartbeatResponse(leaderID uint64) {
 	r.sendRaftMessage(r.group.NewHeartbeatResponse(leaderID))

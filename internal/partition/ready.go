@@ -217,7 +217,7 @@ func (r *replica) sendRaftMessage(message consensus.Message) {
 		envelope.UnservedTerms = r.unservedTerms
 	}
 	if message.GetKind() == consensus.KindHeartbeatResponse {
-		envelope.Liveness = membership.DescribeLiveness(r.descriptor, r.worker.view)
+		envelope.Liveness = r.describeLiveness()
 	}
 	r.addRecoveryCounts(message, envelope)
 	if consensus.FitsInFrame(&message, envelope) && message.GetTo() != r.worker.nodeID && r.worker.canSendFrames() {

@@ -334,6 +334,12 @@ func (d *Directory) IsActive(feature format.Feature) bool {
 	return format.IsActive(feature, d.GetFormatVersion())
 }
 
+// AllowsReceipts reports whether the format version and the metadata partition allow stop receipts.
+func (d *Directory) AllowsReceipts() bool {
+	metadata := d.GetRoute(api.MetadataPartitionID).GetPartition()
+	return d.IsActive(format.StopReceipts) && len(metadata.GetVoters())+len(metadata.GetLearners()) >= api.MaxVoterCount
+}
+
 // GetVersion returns the number of changes so far, and a hash of the content that
 // is equal on nodes with equal directories.
 func (d *Directory) GetVersion() (version, digest uint64) {

@@ -66,3 +66,33 @@ func TestPartitionServesAfterCrashJustBeforeZoneStop(t *testing.T) {
 		s.PutValue(sim.FirstKey, "paid")
 	})
 }
+
+// The crashed voter reaches the dead timeout while another one stops, and entries take 100 ms to reach that one.
+// An uncommitted demotion would void its receipt.
+func TestPartitionServesAfterStopAtTimeOfDemotion(t *testing.T) {
+	t.Parallel()
+	config := newDefaultFiveNodeConfig()
+	config.KeepsReceipts = true
+	for stopDelay := 4500 * time.Millisecond; stopDelay <= 5100*time.Millisecond; stopDelay += 50 * time.Millisecond {
+		t.Run(fmt.Sprint(stopDelay), func(t *testing.T) {
+			sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
+				voterIDs := s.LocatePartition(1).Partition.Voters
+				stopped := s.GetMachine(voterIDs[1])
+				s.SleepFor(time.Second)
+				s.GetMachine(voterIDs[2]).CrashProcess(sim.CrashKill)
+				s.Network.GetDelay = func(route sim.Link) time.Duration {
+					if route.From == voterIDs[0] && route.To == stopped.ID {
+						return 100 * time.Millisecond
+					}
+					return 0
+				}
+				s.SleepFor(stopDelay)
+				stopped.TerminateProcess(func() {})
+				s.SleepFor(sim.SettleDuration)
+				s.Network.GetDelay = nil
+				stopped.StartProcess()
+				s.PutValue(sim.FirstKey, "paid")
+			})
+		})
+	}
+}
