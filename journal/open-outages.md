@@ -8,3 +8,4 @@
 | Exhausted learners that are megabytes behind supply no third copy | Open. Three of five replicas then cannot store the log. A catch-up would take a learner's last space and end its node, and a delete on two disks would break the count of copies |
 | A dead node's replacement receives most of its replicas by a second move | Open. Sending all copies to the new node took [2,921 s instead of 231 s](placement.md) in the model, during which each partition lacks a replica. The second moves cost only bandwidth |
 | `node drain --zone` refused a zone 15 to 25 s after `node wait` on [600 nodes](full-scale.md) | Not reproduced. In the one run with a recorded reason, a voter was unhealthy on a machine with 70% steal, so the refusal was right. `TestZoneUpgradeOfReleaseToleratesCrashes` requires each drain to succeed right after the wait, on six nodes |
+| A reader's scan waits while two majorities cannot reach each other | Open, and not attempted. A client that relays a cut decides how long its barriers delay commits, up to 400 ms each. The role `reader` must not be able to do that, and signed requests would not prevent it |
