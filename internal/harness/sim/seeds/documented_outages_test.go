@@ -131,9 +131,9 @@ func (s *faultSequence) hasRestartedBeforeDemotion(state *replicaStates) bool {
 func (s *faultSequence) hasFailedWithoutMajority(state *replicaStates) bool {
 	return !s.isCoveredByReceipts() && slices.ContainsFunc(s.listAwaitedVoters(state), func(failedID uint64) bool {
 		earlierRecords := s.records[:findLastRecord(s.records, failedID)]
-		return !state.newest.HasMajorityAfterRemoval(failedID, func(id uint64) bool {
+		return !state.newest.HasQuorum(func(id uint64) bool {
 			index := findLastRecord(earlierRecords, id)
-			return index < 0 || !earlierRecords[index].event.leavesNodesAbsent() && !slices.Contains(state.recoveringIDs, id)
+			return id != failedID && (index < 0 || !earlierRecords[index].event.leavesNodesAbsent() && !slices.Contains(state.recoveringIDs, id))
 		})
 	})
 }
