@@ -103,46 +103,38 @@ func (r *Runner) resumePlan(ctx context.Context, plan *Plan) error {
 	if err := r.abandonLostNodes(ctx, plan, runID); err != nil {
 		return err
 	}
-	// An interrupted run may have resumed the metadata partition without repairing it.
-	if plan.findUnsafeRecovery(api.MetadataPartitionID) != nil || plan.survey.Partitions[api.MetadataPartitionID].GetUnsafeRecoveryCount() > 0 {
-		if err := r.repairMetadata(ctx, plan.survey); err != nil {
-			return err
-		}
-	}
-	if metadata := plan.findUnsafeRecovery(api.MetadataPartitionID); metadata != nil && !metadata.HasLoss() {
-		if err := r.admin.ConfirmRestoreRecord(ctx, metadata.Partition.GetUnsafeRecoveryCount()); err != nil {
-			return err
-		}
+	repeat := func(step func(context.Context) error) error { return r.repeatWhileLocked(ctx, plan, runID, step) }
+	if err := repeat(func(ctx context.Context) error { return r.completeMetadata(ctx, plan) }); err != nil {
+		return err
 	}
 	for _, recovery := range deferred {
-		if err := r.replaceProvisionalIDs(ctx, plan, recovery); err != nil {
+		if err := repeat(func(ctx context.Context) error { return r.replaceProvisionalIDs(ctx, plan, recovery) }); err != nil {
 			return err
 		}
 		if err := r.resumePartitions(ctx, plan, "resuming a partition from the rows of another", []*PartitionRecovery{recovery}, runID); err != nil {
 			return err
 		}
 	}
-	current := r.Progress.startStage("waiting until the partitions serve", len(plan.Partitions))
-	return runParallel(ctx, current, maxParallelCount, plan.Partitions, func(recovery *PartitionRecovery) error {
-		_, err := r.admin.LocatePartition(ctx, recovery.Partition.Id)
-		return err
+	return repeat(func(ctx context.Context) error {
+		current := r.Progress.startStage("waiting until the partitions serve", len(plan.Partitions))
+		return runParallel(ctx, current, maxParallelCount, plan.Partitions, func(recovery *PartitionRecovery) error {
+			_, err := r.admin.LocatePartition(ctx, recovery.Partition.Id)
+			return err
+		})
 	})
 }
 
-// lockNodes excludes all other runs. It fails if one has begun or resumed anything since the
-// survey, or if a node has restarted, perhaps from another disk. The order lets one of two simultaneous runs succeed.
-func (r *Runner) lockNodes(ctx context.Context, s *admin.Survey, runID uint64) (clockOffsets, error) {
-	offsets := clockOffsets{}
-	for _, nodeID := range slices.Sorted(maps.Keys(s.Nodes)) {
-		lock := s.Nodes[nodeID].RecoveryLock
-		request := &api.Request{Body: &api.Request_LockRecovery{LockRecovery: &api.LockRecovery{RunId: runID, Version: lock.Version}}}
-		response, err := r.router.CallNode(ctx, nodeID, request, admin.NodeTimeout)
-		if err != nil {
-			return nil, err
-		}
-		offsets[nodeID] = time.Duration(response.Timestamp - r.platform.GetWallTime())
+// completeMetadata updates the records of a resumed metadata partition. It is idempotent.
+func (r *Runner) completeMetadata(ctx context.Context, plan *Plan) error {
+	metadata := plan.findUnsafeRecovery(api.MetadataPartitionID)
+	// An interrupted run may have resumed the metadata partition without repairing it.
+	if metadata == nil && plan.survey.Partitions[api.MetadataPartitionID].GetUnsafeRecoveryCount() == 0 {
+		return nil
 	}
-	return offsets, nil
+	if err := r.repairMetadata(ctx, plan.survey); err != nil || metadata == nil || metadata.HasLoss() {
+		return err
+	}
+	return r.admin.ConfirmRestoreRecord(ctx, metadata.Partition.GetUnsafeRecoveryCount())
 }
 
 // listDescriptors returns the partitions that one request resumes.
@@ -237,13 +229,8 @@ func (r *Runner) abandonLostNodes(ctx context.Context, plan *Plan, runID uint64)
 	if len(plan.lostNodeIDs) == 0 {
 		return nil
 	}
-	var nodeIDs []uint64
-	for _, recovery := range plan.Partitions {
-		nodeIDs = slices.AppendSeq(nodeIDs, maps.Keys(plan.survey.Replicas[recovery.Partition.Id]))
-	}
-	slices.Sort(nodeIDs)
 	request := &api.Request{Body: &api.Request_AbandonVoters{AbandonVoters: &api.AbandonVoters{NodeIds: plan.lostNodeIDs, RunId: runID}}}
-	for _, nodeID := range slices.Compact(nodeIDs) {
+	for _, nodeID := range plan.listReplicaNodes() {
 		plan.mayHaveResumed.Store(true)
 		if _, err := r.router.CallNode(ctx, nodeID, request, admin.NodeTimeout); err != nil {
 			return err

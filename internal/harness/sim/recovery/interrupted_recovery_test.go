@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -86,5 +87,29 @@ func TestIDOfLostPartitionIsNotReused(t *testing.T) {
 		}
 		s.Store = s.Control.ConnectClient(s.GetClientConfig())
 		s.RequireStatus(id, client.StatusExpired)
+	})
+}
+
+// Node 2 restarts once it has stopped waiting for node 3, and so waits again.
+func TestRecoveryFailsAfterRestartOfSurvivor(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		s.PutValue(sim.FirstKey, "paid")
+		for _, m := range s.Machines {
+			m.CrashProcess(sim.CrashKill)
+		}
+		s.GetMachine(1).StartProcess()
+		s.GetMachine(2).StartProcess()
+		s.SleepFor(sim.SettleDuration)
+		cut := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.GetRaft() != nil })
+		first := s.StartRecovery(sim.LivenessTimeout/2, 3)
+		s.SleepFor(time.Second)
+		s.GetMachine(2).RestartFrom(s.CopyDisk(2))
+		s.Network.RemoveFilter(cut)
+		err := s.WaitForTask("the first recovery", first)
+		s.Require(err != nil && strings.Contains(err.Error(), "repeat the command"), "the first recovery has returned %v, expected a request to repeat it", err)
+		s.RecoverPartitions(3)
+		s.RequireValue(s.Store, sim.FirstKey, "paid")
+		s.WipeDisks(3)
 	})
 }
