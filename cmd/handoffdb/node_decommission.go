@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/cluster/placement"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
@@ -43,7 +46,7 @@ func decommissionNode(ctx context.Context, command *cobra.Command, cluster *admi
 	if err := placement.StartDecommission(ctx, cluster, nodeID); err != nil {
 		return err
 	}
-	if err := placement.WaitForDecommission(getCopyContext(ctx, command), cluster, nodeID); err != nil || clusterDirectory == "" {
+	if err := waitForDecommission(getCopyContext(ctx, command), command, cluster, nodeID); err != nil || clusterDirectory == "" {
 		return err
 	}
 	local, err := localcluster.Load(clusterDirectory)
@@ -51,4 +54,30 @@ func decommissionNode(ctx context.Context, command *cobra.Command, cluster *admi
 		return err
 	}
 	return local.MarkRemoved(nodeID)
+}
+
+func waitForDecommission(ctx context.Context, command *cobra.Command, cluster *admin.Admin, nodeID uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer startProgressReports(command, &decommissionProgress{ctx: ctx, cluster: cluster, nodeID: nodeID})()
+	defer cancel()
+	return placement.WaitForDecommission(ctx, cluster, nodeID)
+}
+
+// decommissionProgress surveys the cluster at most once per waitProgressInterval.
+type decommissionProgress struct {
+	ctx         context.Context
+	cluster     *admin.Admin
+	nodeID      uint64
+	description string
+	surveyTime  time.Time
+}
+
+// String repeats the previous description if the survey fails.
+func (p *decommissionProgress) String() string {
+	if time.Since(p.surveyTime) >= waitProgressInterval {
+		if overview, err := p.cluster.GetOverview(p.ctx, &api.GetNodeStatus{}); err == nil {
+			p.description, p.surveyTime = overview.DescribeDecommission(p.nodeID), time.Now()
+		}
+	}
+	return cmp.Or(p.description, "surveying the nodes")
 }
