@@ -84,6 +84,8 @@ type Cluster struct {
 	triggers   []*trigger
 	StepCounts map[Step]uint64
 	Leaders    map[PartitionTerm]*Process
+	// MayRepeatTerms permits two leaders in one term. It is for a rollback that the fault model excludes, beside a running leader.
+	MayRepeatTerms bool
 	// NewestTerms holds, by partition ID, the highest term in leaders.
 	NewestTerms map[uint64]uint64
 	// appliedCommits holds the transactions that any replica applied as committed.

@@ -131,7 +131,7 @@ func (p *Process) observeRaftMessage(route Link, partitionID uint64, message *ra
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// A restarted node that leads a term again counts as a second leader.
 		key := PartitionTerm{partitionID, message.GetTerm()}
-		if previous := p.Leaders[key]; previous != nil && previous != p {
+		if previous := p.Leaders[key]; previous != nil && previous != p && !p.machine.MayRepeatTerms {
 			p.ReportFailure("partition %d has two leaders in term %d: run %d of node %d and run %d of node %d",
 				partitionID, key.term, previous.incarnation, previous.machine.ID, p.incarnation, route.From)
 		}

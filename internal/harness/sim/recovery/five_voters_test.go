@@ -85,6 +85,8 @@ func TestOmittedVoterReportsDivergence(t *testing.T) {
 		}
 		s.SleepFor(time.Second)
 		isolation := s.Network.AddFilter(false, func(p *sim.Packet) bool { return p.InvolvesEndpoint(1) })
+		// The rollback undoes the votes of any election that the cut has caused.
+		s.MayRepeatTerms = true
 		restarted := s.Machines[1:s.DrawInt(3, 5)]
 		for _, m := range restarted {
 			m.CrashProcess(sim.CrashKill)
