@@ -1,6 +1,6 @@
 # Resent reads kept backups and restores from completing on a slow link
 
-**Found by** running each bulk command on real processes, through a link of 1 Mbit/s, with 3 MB of rows.
+**Found by** running each bulk command on real processes, through a link of 1 Mbit/s, with 3 MB of rows. A model tester saw the restore receive its rows four times at 10 Mbit/s.
 
 **Symptom.** The link needs 25 s for them. `export` took 50 s. `backup create` and `backup restore` had not ended after 100 s.
 

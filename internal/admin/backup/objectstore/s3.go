@@ -152,7 +152,7 @@ func (s *s3Store) listOnce(ctx context.Context, directory, startAfter string) (n
 	defer cancel()
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
-			return nil, s.describeFailure("list", directory, object.Err)
+			return nil, s.describeFailure("list", directory, explainCancellation(ctx, object.Err))
 		}
 		activity.RecordStep(ctx)
 		if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
@@ -190,4 +190,12 @@ func (s *s3Store) describeFailure(operation, name string, err error) error {
 		return nil
 	}
 	return fmt.Errorf("%s s3://%s/%s: %w", operation, s.bucket, s.getKey(name), err)
+}
+
+// explainCancellation names a timeout, which the S3 client reports as context.Canceled.
+func explainCancellation(ctx context.Context, err error) error {
+	if errors.Is(err, context.Canceled) {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return err
 }

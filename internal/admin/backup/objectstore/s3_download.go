@@ -48,8 +48,8 @@ func (d *s3Download) sendRequest() error {
 	defer d.timer.Stop()
 	body, info, header, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.getKey(d.name), options)
 	if err != nil {
-		cancel(nil)
-		return s.describeFailure("read", d.name, err)
+		defer cancel(nil)
+		return s.describeFailure("read", d.name, explainCancellation(ctx, err))
 	}
 	if d.body = body; d.offset == 0 {
 		d.entityTag = info.ETag

@@ -74,3 +74,18 @@ func TestBrokenDownloadContinuesOnlyWithSameObject(t *testing.T) {
 		}
 	}
 }
+
+func TestSilentServerIsReportedAsTimeout(t *testing.T) {
+	hasReturned := make(chan struct{})
+	store := openTestStore(t, func(http.ResponseWriter, *http.Request) { <-hasReturned })
+	defer close(hasReturned)
+	store.(*s3Store).idleTimeout = 50 * time.Millisecond
+	upload, err := store.StartUpload(t.Context(), "")
+	require.NoError(t, err)
+	defer upload.Close()
+	require.ErrorContains(t, upload.Commit(t.Context(), "log"), "no progress for")
+	_, err = store.List(t.Context(), "", "")
+	require.ErrorContains(t, err, "no progress for")
+	_, err = store.Open(t.Context(), "log")
+	require.ErrorContains(t, err, "no data for")
+}

@@ -54,7 +54,7 @@ func (u *s3Upload) sendPart(ctx context.Context) (err error) {
 	core, key := minio.Core{Client: u.store.client}, u.store.getKey(u.name)
 	if u.uploadID == "" {
 		if u.uploadID, err = core.NewMultipartUpload(ctx, u.store.bucket, key, minio.PutObjectOptions{}); err != nil {
-			return err
+			return explainCancellation(ctx, err)
 		}
 	}
 	digest := md5.New()
@@ -67,7 +67,7 @@ func (u *s3Upload) sendPart(ctx context.Context) (err error) {
 	if err == nil {
 		u.parts, u.size = append(u.parts, minio.CompletePart{PartNumber: part.PartNumber, ETag: part.ETag}), 0
 	}
-	return err
+	return explainCancellation(ctx, err)
 }
 
 func (u *s3Upload) Commit(ctx context.Context, name string) (err error) {
@@ -81,7 +81,7 @@ func (u *s3Upload) Commit(ctx context.Context, name string) (err error) {
 			u.uploadID = ""
 		}
 	}
-	return u.store.describeFailure("write", name, err)
+	return u.store.describeFailure("write", name, explainCancellation(ctx, err))
 }
 
 func (u *s3Upload) Close() {
