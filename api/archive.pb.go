@@ -1742,7 +1742,7 @@ func (x *BackupTaskState) GetGap() *ClockGap {
 
 type RestoreTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Read from the backup so far.
+	// Read from the backup, and back from the cluster, so far.
 	ProcessedBytes int64 `protobuf:"varint,1,opt,name=processed_bytes,json=processedBytes,proto3" json:"processed_bytes,omitempty"`
 	// The rows that are written.
 	RowCount int64 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`

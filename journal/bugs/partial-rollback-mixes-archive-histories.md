@@ -31,11 +31,12 @@ The log task then discards its unwritten changes and ends. The coordinator runs 
 
 No fix is possible before version 5. The voters of the partition and the coordinator may then all run the release, which logs no gap and runs no check. An upgraded coordinator gets the same pages from such a leader after a rollback as after a restart. Comparing all digests instead is the failed attempt above. The mixture ends with the next base copy.
 
-Three designs for timestamps that are ahead were worked out and rejected, without being built:
+Four designs for timestamps that are ahead were worked out and rejected, without being built:
 
 | Option | Why not |
 |---|---|
 | The gap ends above the cluster's `wallclock.Peak` | The clock must pass the end of a gap, so a restart would date all commits at the highest time that the clocks have ever shown. Each gap must also raise the peak, which then never returns to the wall time |
+| The gap ends a fixed margin above the partition's clock | The restart after a cold snapshot gives the lost history the same margin. A snapshot from before the clocks' jump is far below it |
 | The gap has no end, and does not advance the clock | Each new coordinator would compare from its start again, until that expires and counts as a loss. Every new piece would lie inside it |
 | The reader sends the wall time at which it read its position | The clocks are set back in just this case, so that time can follow the gap's |
 

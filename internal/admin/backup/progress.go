@@ -42,9 +42,9 @@ func (p *Progress) recordFailure(err error) {
 
 // phase is one pass over all data files.
 type phase struct {
-	name                     string
-	fileCount                int
-	doneFileCount, doneBytes atomic.Int64
+	name                                    string
+	fileCount                               int
+	doneFileCount, doneBytes, readBackBytes atomic.Int64
 }
 
 func (p *Progress) startPhase(name string, fileCount int) *phase {
@@ -61,6 +61,8 @@ func (p *Progress) Write(data []byte) (int, error) {
 
 func (p *Progress) addBytes(byteCount int64) { p.phase.Load().doneBytes.Add(byteCount) }
 
+func (p *Progress) addReadBackBytes(byteCount int64) { p.phase.Load().readBackBytes.Add(byteCount) }
+
 func (p *Progress) String() string {
 	if last := p.failure.Load(); last != nil {
 		return fmt.Sprintf("%s; retrying after %q", p.describePhase(), *last)
@@ -73,7 +75,11 @@ func (p *Progress) describePhase() string {
 	if current == nil {
 		return "starting"
 	}
-	return fmt.Sprintf("%s: %d of %d parts, %.1f MB", current.name, current.doneFileCount.Load(), current.fileCount, float64(current.doneBytes.Load())/1e6)
+	text := fmt.Sprintf("%s: %d of %d parts, %.1f MB", current.name, current.doneFileCount.Load(), current.fileCount, float64(current.doneBytes.Load())/1e6)
+	if byteCount := current.readBackBytes.Load(); byteCount > 0 {
+		text += fmt.Sprintf(", %.1f MB read back", float64(byteCount)/1e6)
+	}
+	return text
 }
 
 // processFiles calls process for each file in parallel, until one call fails.

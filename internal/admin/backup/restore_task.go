@@ -47,7 +47,8 @@ func ExecuteRestoreTask(ctx context.Context, connections Connections, source *ar
 	if task.Step.GetParallelism() == 0 {
 		return tasks.NewRefusal(errors.New("task has a parallelism of 0"))
 	}
-	r := &shardRestore{archive: source, task: task, executor: newStepExecutor(connections, task.Step)}
+	r := &shardRestore{archive: source, task: task}
+	r.executor = newStepExecutor(connections, task.Step, func(byteCount int64) { r.processedBytes.Add(byteCount) })
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	isDone := make(chan struct{})

@@ -58,7 +58,7 @@ type directorySource struct {
 func (s *directorySource) getManifest() *Manifest { return s.manifest }
 
 func (s *directorySource) executeStep(ctx context.Context, phaseName string, step *api.RestoreStep) (Summary, error) {
-	m, executor := s.manifest, newStepExecutor(s.Connections, step)
+	m, executor := s.manifest, newStepExecutor(s.Connections, step, s.Progress.addReadBackBytes)
 	err := s.processFiles(ctx, phaseName, len(m.Files), s.Parallelism, func(ctx context.Context, index int) error {
 		return executor.executeRange(ctx, rowRange{m.Files[index].StartKey, m.getEndKey(index), m.Files[index], func(ctx context.Context, visit func(client.Row) error) error {
 			return readRows(ctx, getDataPath(s.Directory, index), m.Files[index], s.Progress, visit)

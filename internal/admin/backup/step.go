@@ -56,12 +56,14 @@ type stepExecutor struct {
 	Connections
 	step    *api.RestoreStep
 	permits *semaphore.Weighted
+	// countReadBack takes the sizes of the rows that a write step reads from the cluster.
+	countReadBack func(byteCount int64)
 	// These count the rows that the cluster has after a write, or that are verified.
 	rowCount, rowBytes atomic.Int64
 }
 
-func newStepExecutor(connections Connections, step *api.RestoreStep) *stepExecutor {
-	return &stepExecutor{Connections: connections, step: step, permits: semaphore.NewWeighted(int64(step.Parallelism))}
+func newStepExecutor(connections Connections, step *api.RestoreStep, countReadBack func(int64)) *stepExecutor {
+	return &stepExecutor{Connections: connections, step: step, countReadBack: countReadBack, permits: semaphore.NewWeighted(int64(step.Parallelism))}
 }
 
 // isSelected reports whether step needs any row of [start, end).
@@ -204,5 +206,12 @@ func (e *stepExecutor) writeRange(ctx context.Context, rows rowRange) error {
 }
 
 func (e *stepExecutor) describeClusterRows(ctx context.Context, rows rowRange) (File, error) {
-	return encodeRows(activity.NewWriter(ctx), newRowReader(e.Cluster.ScanUnderFence(ctx, e.step.Generation, rows.start, rows.end)))
+	readRows := newRowReader(e.Cluster.ScanUnderFence(ctx, e.step.Generation, rows.start, rows.end))
+	return encodeRows(io.Discard, func(visit func(client.Row) error) error {
+		return readRows(func(row client.Row) error {
+			activity.RecordStep(ctx)
+			e.countReadBack(int64(len(row.Key) + len(row.Value)))
+			return visit(row)
+		})
+	})
 }

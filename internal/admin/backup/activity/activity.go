@@ -5,7 +5,6 @@ package activity
 import (
 	"context"
 	"fmt"
-	"io"
 	"time"
 )
 
@@ -35,14 +34,4 @@ func WithIdleTimeout(ctx context.Context, timeout time.Duration) (context.Contex
 		timer.Stop()
 		cancel(nil)
 	}
-}
-
-// NewWriter discards its data, and records each write as a step of ctx.
-func NewWriter(ctx context.Context) io.Writer { return stepWriter{ctx} }
-
-type stepWriter struct{ ctx context.Context }
-
-func (w stepWriter) Write(data []byte) (int, error) {
-	RecordStep(w.ctx)
-	return len(data), nil
 }
