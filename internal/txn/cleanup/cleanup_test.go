@@ -13,9 +13,9 @@ import (
 
 type noProposals struct{}
 
-func (noProposals) HasPendingPin() bool     { return false }
-func (noProposals) MayHavePin() bool        { return false }
-func (noProposals) MayWriteKey([]byte) bool { return false }
+func (noProposals) IsPinPending(uint64) bool { return false }
+func (noProposals) MayHavePin() bool         { return false }
+func (noProposals) MayWriteKey([]byte) bool  { return false }
 
 func TestTimerExpiresPinUnlessClosed(t *testing.T) {
 	for _, isClosed := range []bool{false, true} {
