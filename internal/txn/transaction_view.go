@@ -39,8 +39,8 @@ func (v transactionView) GetOldestUnfinishedTime() int64 {
 func (v transactionView) AbortOpen()      { v.manager.abortOpenTransactions() }
 func (v transactionView) DiscardForeign() { v.manager.discardForeignTransactions() }
 
-func (v transactionView) HasPendingPin() bool { return v.manager.snapshots.HasPendingPin() }
-func (v transactionView) MayHavePin() bool    { return v.manager.snapshots.MayHavePin() }
+func (v transactionView) IsPinPending(id uint64) bool { return v.manager.snapshots.IsPinPending(id) }
+func (v transactionView) MayHavePin() bool            { return v.manager.snapshots.MayHavePin() }
 
 func (v transactionView) MayWriteKey(key []byte) bool {
 	return v.manager.locks.HasWriter(key, func(holder *lock.Owner[*transaction]) bool { return holder.Value.hasRecord() })

@@ -11,3 +11,5 @@
 **Cost.** A dead client's snapshot outlives its timeout by the length of an outage, during which no row is overwritten. It works before format version 5, and for released commands.
 
 **Test.** `TestRenewedSnapshotOutlastsLongOutageOfItsPartitions` in the simulator had expected the failure.
+
+**Regression.** A model tester found that an abandoned snapshot then never expired while 100 others opened per second. The leader logged no timer while *any* pin was unapplied, and that counted as an outage. It now omits only the timer of a pin whose own renewal is unapplied. `TestAbandonedSnapshotExpiresWhileOthersKeepOpening` fails without that.

@@ -1,6 +1,7 @@
 package cleanup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -17,8 +18,8 @@ const (
 
 // Proposals tells a Service what the unapplied entries may do before its next one is applied.
 type Proposals interface {
-	// HasPendingPin reports whether they include a pin or its renewal.
-	HasPendingPin() bool
+	// IsPinPending reports whether they include the pin of a snapshot, or its renewal.
+	IsPinPending(snapshotID uint64) bool
 	// MayHavePin reports whether a pin may exist after them.
 	MayHavePin() bool
 	// MayWriteKey reports whether they, or the outcome of a prepared transaction, may write key.
@@ -85,7 +86,7 @@ func (s *Service) StartCleanup() {
 		wallTime := min(s.leader.Runtime.GetWallTime(), s.leader.GetClampedTime())
 		tick := &logpb.RetentionTick{Elapsed: int64(sinceTick), WallTime: wallTime, Retention: int64(s.leader.Settings.Retention)}
 		s.proposeCleanup(0, &logpb.Command{Body: &logpb.Command_RetentionTick{RetentionTick: tick}})
-	case s.listDuePinTimers() != nil:
+	case len(s.listDuePinTimers()) > 0:
 		s.planCleanup(0, func() *logpb.Command {
 			return &logpb.Command{Body: &logpb.Command_PinTimers{PinTimers: &logpb.PinTimers{Pins: s.listDuePinTimers()}}}
 		})
@@ -118,12 +119,11 @@ func (s *Service) SchedulePinCheck() {
 	})
 }
 
-// listDuePinTimers returns nil while a renewal may be unapplied, which the timers would undo.
+// listDuePinTimers omits a pin with an unapplied renewal, which its timer would undo. It must omit no other,
+// since an overdue timer counts as an outage.
 func (s *Service) listDuePinTimers() []*api.Pin {
-	if len(s.leader.Partition.State.Pins) == 0 || s.proposals.HasPendingPin() {
-		return nil
-	}
-	return s.leader.Partition.History.ListDuePinTimers(s.leader.Loop.Now())
+	timers := s.leader.Partition.History.ListDuePinTimers(s.leader.Loop.Now())
+	return slices.DeleteFunc(timers, func(timer *api.Pin) bool { return s.proposals.IsPinPending(timer.SnapshotId) })
 }
 
 func (s *Service) proposeCleanup(byteCount int, command *logpb.Command) {

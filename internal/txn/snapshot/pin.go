@@ -37,8 +37,10 @@ func (s *Service) handlePin(call service.Call, pin *api.Pin) {
 		return
 	}
 	s.pendingPinCount++
+	s.pendingPinIDs = append(s.pendingPinIDs, pin.SnapshotId)
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_Pin{Pin: pin}}, func(storage.Effects) {
 		s.pendingPinCount--
+		s.pendingPinIDs = s.pendingPinIDs[1:]
 		s.Cleaner.SchedulePinCheck()
 		respond := func() { s.completePin(call) }
 		if !s.waitForWriters(call, storage.NewRangeScope(call.GetRequest().PinRange, s.leader.Partition.State.Clock), respond) {

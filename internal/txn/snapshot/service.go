@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"slices"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -58,6 +59,8 @@ type Service struct {
 
 	// pendingPinCount counts the pins that are proposed and not yet applied.
 	pendingPinCount int
+	// pendingPinIDs are the snapshots of those that are not named, in the order of the log.
+	pendingPinIDs []uint64
 	// pendingFenceIDs are the snapshots of the unapplied fenced unpins, in the order of the log.
 	pendingFenceIDs []uint64
 	// pinDropTime is when the current shortage of disk space begins to end named pins, or 0.
@@ -91,6 +94,11 @@ func (s *Service) HandleCall(call service.Call) {
 
 // HasPendingPin reports whether a pin or a renewal is proposed and not yet applied.
 func (s *Service) HasPendingPin() bool { return s.pendingPinCount > 0 }
+
+// IsPinPending is HasPendingPin for one snapshot.
+func (s *Service) IsPinPending(snapshotID uint64) bool {
+	return slices.Contains(s.pendingPinIDs, snapshotID)
+}
 
 // MayHavePin reports whether the next proposal may be applied under a pin.
 func (s *Service) MayHavePin() bool {

@@ -1,9 +1,11 @@
 package snapshot
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
@@ -63,5 +65,31 @@ func TestRenewedScanOutlastsSlowReader(t *testing.T) {
 			rowCount++
 		}
 		s.Require(rowCount == 2, "the scan returned %d rows, expected 2", rowCount)
+	})
+}
+
+func TestAbandonedSnapshotExpiresWhileOthersKeepOpening(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	config := sim.NewScriptConfig()
+	config.NetworkLatency = 10 * time.Millisecond
+	sim.RunScriptSeeds(t, config, 2, func(s *sim.Script) {
+		end := s.LocatePartition(1).Partition.End
+		token, _, err := s.Store.OpenDetachedSnapshot(s.NewContext(), nil, end, timeout)
+		s.RequireSuccess("open a snapshot", err)
+		// One of their pins is always unapplied.
+		var tasks []*sim.Future
+		for endTime := s.Now + timeout + 2*time.Second; s.Now < endTime; s.SleepFor(10 * time.Millisecond) {
+			tasks = append(tasks, s.Control.StartTask(func() error {
+				snapshot, err := s.Store.OpenSnapshot(s.NewContext(), nil, end)
+				if err == nil {
+					snapshot.Close()
+				}
+				return err
+			}))
+		}
+		_, err = s.Store.ScanDetachedSnapshot(s.NewContext(), token, &api.RangeRead{End: end})
+		s.Require(errors.Is(err, client.ErrSnapshotExpired), "the scan returned %v, expected ErrSnapshotExpired", err)
+		s.WaitForAll("open the other snapshots", tasks)
 	})
 }
