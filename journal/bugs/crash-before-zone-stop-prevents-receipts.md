@@ -25,3 +25,8 @@ One comparison per message to a peer, instead of an atomic load per frame.
 ## Test
 
 `TestPartitionServesAfterCrashJustBeforeZoneStop` and four cases of `TestPartitionsServeAfterZoneUpgradeWithCrash` fail without the fix.
+
+## What remains
+
+A model tester stopped a zone's third node 50 ms after its two metadata replicas, on real processes. It stored no receipt. A metadata replica could wait for its zone before it exits, but cannot know
+when, or whether, the others will get their signal. The manual's [additional step](released-zone-stops-with-two-metadata-votes.md) now applies to every build instead.
