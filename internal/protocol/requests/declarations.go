@@ -25,8 +25,8 @@ var (
 
 	acquirePermitsType = Type{Handler: HandlerAdmission, Access: AccessRead, visitScope: visitNothing, classify: classifyAsUrgent, lateCopy: idempotent}
 	feedLookupType     = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateGetFeeds, lateCopy: idempotent}
-	feedListingType    = Type{Handler: HandlerFeeds, Access: AccessInspect, classify: classifyBySize, validate: validateGetFeeds, lateCopy: idempotent}
-	updateFeedType     = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateFeed, lateCopy: fencedBy("the ID of its feed")}
+	feedListingType    = Type{Handler: HandlerFeeds, Access: AccessInspect, classify: classifyBySize, validate: validateGetFeeds, IsListing: true, lateCopy: idempotent}
+	updateFeedType     = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateFeed, IsListing: true, lateCopy: fencedBy("the ID of its feed")}
 	syncFeedsType      = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncFeeds, lateCopy: fencedBy("the version of its catalog")}
 	readChangesType    = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitReadChanges, classify: classifyBySize, validate: validateReadChanges, lateCopy: idempotent}
 
@@ -50,6 +50,7 @@ var (
 	nodeCommandType        = Type{Handler: HandlerNode, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: idempotent}
 	backupTaskType         = Type{Handler: HandlerProcess, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: fencedBy("the generation of a task that is not idempotent")}
 	recoveryType           = Type{Handler: HandlerRecovery, Access: AccessAdminister, classify: classifyAsUrgent, lateCopy: fencedBy("the version and run of the node's lock")}
+	lossListingType        = Type{Handler: HandlerRecovery, Access: AccessAdminister, classify: classifyAsUrgent, IsListing: true, lateCopy: idempotent}
 
 	undeclaredType = Type{Access: AccessAdminister, classify: classifyAsUrgent, validate: refuseUndeclared}
 )
@@ -138,8 +139,10 @@ func Describe(request *api.Request) *Type {
 		return &nodeCommandType
 	case *api.Request_BackupTask:
 		return &backupTaskType
-	case *api.Request_LockRecovery, *api.Request_ResumePartition, *api.Request_AbandonVoters, *api.Request_ListIncomplete:
+	case *api.Request_LockRecovery, *api.Request_ResumePartition, *api.Request_AbandonVoters:
 		return &recoveryType
+	case *api.Request_ListIncomplete:
+		return &lossListingType
 	}
 	return &undeclaredType
 }

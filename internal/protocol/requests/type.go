@@ -4,7 +4,8 @@
 //
 // To add a request type, add its message to the body of api.Request, declare it in Describe,
 // and execute it in the component that its Handler names. Until it is declared, it is refused
-// as invalid, and TestEveryTypeIsDeclared fails. TestLateCopySeeds, in the simulator, fails until it sends the type.
+// as invalid, and TestEveryTypeIsDeclared fails. TestLateCopySeeds, in the simulator, and
+// TestFloodOfEachRequestTypeLeavesNodesServing fail until they send the type.
 //
 // The package depends on no component, so a client may import it.
 package requests

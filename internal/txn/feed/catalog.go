@@ -22,7 +22,20 @@ func (s *Service) handleGetFeeds(call service.Call, name string) {
 	s.leader.RespondAsLeader(call, &api.Response{FeedCatalog: catalog})
 }
 
+// maxPendingCatalogCount bounds a partition's unapplied entries with a catalog, each of up to 512 KiB.
+const maxPendingCatalogCount = 8
+
+func (s *Service) shedIfCatalogsPending(call service.Call) (isShed bool) {
+	if isShed = s.pendingSyncCount+s.pendingUpdateCount >= maxPendingCatalogCount; isShed {
+		s.leader.ShedCall(call, "too many changes of the feeds are in progress")
+	}
+	return isShed
+}
+
 func (s *Service) handleUpdateFeed(call service.Call, update *api.UpdateFeed) {
+	if s.shedIfCatalogsPending(call) {
+		return
+	}
 	catalog := proto.CloneOf(cmp.Or(s.proposedCatalog, s.leader.Partition.State.FeedCatalog, &api.FeedCatalog{}))
 	added, isFull := update.GetAdd(), len(catalog.Feeds) >= api.MaxFeedCount
 	if added == nil || service.RecordRequestedID(s.Cluster, &catalog.RequestedIds, added.Id) && !isFull {
@@ -31,7 +44,9 @@ func (s *Service) handleUpdateFeed(call service.Call, update *api.UpdateFeed) {
 	// With the wall time, the version also exceeds those that an unsafe recovery has lost.
 	catalog.Version = max(catalog.Version+1, s.leader.GetClampedTime())
 	s.proposedCatalog = catalog
+	s.pendingUpdateCount++
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_FeedCatalog{FeedCatalog: catalog}}, func(storage.Effects) {
+		s.pendingUpdateCount--
 		switch {
 		case added == nil || catalog.FindByName(added.Name) != nil:
 			call.Respond(&api.Response{FeedCatalog: &api.FeedCatalog{Version: catalog.Version, Feeds: catalog.Feeds}})

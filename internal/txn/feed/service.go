@@ -58,8 +58,8 @@ type Service struct {
 	// proposedCatalog is the latest that this leader has proposed, or nil.
 	proposedCatalog *api.FeedCatalog
 	// These describe the unapplied proposals.
-	pendingSyncCount             int
-	isTrimming, isAdvancingClock bool
+	pendingSyncCount, pendingUpdateCount int
+	isTrimming, isAdvancingClock         bool
 }
 
 // NewService returns the Service of leader.
@@ -105,7 +105,7 @@ func (s *Service) HandleCall(call service.Call) {
 
 func (s *Service) handleSyncFeeds(call service.Call, sync *api.SyncFeeds) {
 	switch {
-	case s.leader.RejectIfSplit(call):
+	case s.leader.RejectIfSplit(call), s.shedIfCatalogsPending(call):
 	case s.LimitTimestamp(sync.MinClock) < sync.MinClock:
 		s.leader.ShedCall(call, "the start of the feed is ahead of all clocks that the partition knows")
 	default:
