@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -62,7 +63,7 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 	if header := request.GetStatement().GetHeader(); header != nil && c.caller.IsRestricted() {
 		header.PermissionBoundaries = c.caller.Boundaries
 	}
-	if c.caller.Role.CanAdminister() && isAudited(request) {
+	if c.caller.Role.CanAdminister() && isAudited(request) && !c.isRepeatedCatalog(request) {
 		c.LeaveLoop()
 		name, body := getRequestBody(request)
 		if task := request.GetBackupTask(); task != nil {
@@ -77,6 +78,28 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 	return nil
 }
 
+// isRepeatedCatalog reports whether request brings the connection's last catalog to a further partition.
+// One record for each partition would rotate the others out of the audit log.
+func (c *clientSession) isRepeatedCatalog(request *api.Request) bool {
+	if request.GetSyncFeeds() == nil && request.GetSyncSnapshots() == nil {
+		return false
+	}
+	previous := c.auditedCatalogHash
+	c.auditedCatalogHash = sha256.Sum256(api.MustMarshal(&api.Request{Body: request.Body}))
+	return c.auditedCatalogHash == previous
+}
+
+// omitIncompleteIDs keeps a caller from releasing the ordinary pins on which a creation relies, which have its ID.
+func omitIncompleteIDs(catalog *api.SnapshotCatalog) *api.SnapshotCatalog {
+	catalog = proto.CloneOf(catalog)
+	for _, snapshot := range catalog.Snapshots {
+		if !snapshot.IsActive {
+			snapshot.Id = 0
+		}
+	}
+	return catalog
+}
+
 func omitKeys(task *api.BackupTask) *api.BackupTask {
 	if task = proto.CloneOf(task); task.Spec.GetLocation() != nil {
 		task.Spec.Location.SecretKey, task.Spec.Location.PublicKey = "", ""
@@ -86,8 +109,11 @@ func omitKeys(task *api.BackupTask) *api.BackupTask {
 
 // isAudited reports whether request is administrative. Of a restore, only the fence and the lift
 // are: the steps between them hold rows, and their number grows with the backup. Nor are the
-// polls of a backup task, or the progress of the archive.
+// polls of a backup task or a replica check, or the progress of the archive.
 func isAudited(request *api.Request) bool {
+	if request.GetGetDigest() != nil {
+		return false
+	}
 	if task := request.GetBackupTask(); task != nil {
 		return task.Spec != nil
 	}

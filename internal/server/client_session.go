@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"net"
 	"sync/atomic"
 	"time"
@@ -26,7 +27,9 @@ const (
 	maxDeferredCount       = 8192
 	pressureDivisor        = 128
 	pausePollInterval      = time.Millisecond
-	// listingBytes is reserved for a request for routes, a status, transactions or a
+	// maxDeferredReadBytes lowers maxDeferredCount for large reads, which no other limit refuses.
+	maxDeferredReadBytes = connectionRequestBytes
+	// listingBytes is reserved for a request for routes, a status, transactions, feeds or a
 	// split key. The true size of its answer counts from when that is sent.
 	listingBytes = 256 << 10
 	// maxHoldDuration is how long a handled request keeps its reservation while it is
@@ -48,6 +51,8 @@ type clientSession struct {
 	requests, decodedRequests *quota.Account
 	// renewedSessionID is 0 before the first renewal of a lease.
 	renewedSessionID uint64
+	// auditedCatalogHash is that of the last catalog of feeds or snapshots in the audit log.
+	auditedCatalogHash [sha256.Size]byte
 	// transactionSessionID is the first that a transaction on this connection has named, or 0.
 	transactionSessionID uint64
 
@@ -129,7 +134,7 @@ func isUserTransaction(request *api.Request) bool {
 // waitForCapacity blocks a client's reader, and through TCP the client, while
 // the node or the client itself is behind. A renewal adds nothing to the node's backlog.
 func (c *clientSession) waitForCapacity(request *api.Request) {
-	for c.isBehind() {
+	for c.isBehind(request) {
 		c.LeaveLoop()
 		time.Sleep(pausePollInterval)
 	}
@@ -149,12 +154,16 @@ func (c *clientSession) waitForCapacity(request *api.Request) {
 	}
 }
 
-func (c *clientSession) isBehind() bool {
+func (c *clientSession) isBehind(request *api.Request) bool {
+	deferredCount := c.GetWaiterCount()
+	if deferredCount > 0 && requests.Describe(request).Access == requests.AccessRead && deferredCount*request.SizeVT() > maxDeferredReadBytes {
+		return true
+	}
 	divisor := 1
 	if c.server.limits.responses.IsFull() {
 		divisor = pressureDivisor
 	}
-	return c.GetBufferedBytes() > maxUnreadResponseBytes/divisor || c.GetWaiterCount() > maxDeferredCount/divisor
+	return c.GetBufferedBytes() > maxUnreadResponseBytes/divisor || deferredCount > maxDeferredCount/divisor
 }
 
 // isStalled reports whether the connection holds memory of a full quota, and has not
@@ -178,10 +187,14 @@ func (c *clientSession) isStalled() bool {
 }
 
 // Send adds the process's resource usage and refusals to each NodeStatus, and the owner tag to routes.
+// It omits what the caller may not know.
 func (c *clientSession) Send(message proto.Message) {
 	response := message.(*api.Response)
 	if c.caller.IsRestricted() && response.Routes != nil {
 		response.OwnerTag = uint32(c.caller.OwnerTag)
+	}
+	if response.SnapshotCatalog != nil && !c.caller.Role.CanAdminister() {
+		response.SnapshotCatalog = omitIncompleteIDs(response.SnapshotCatalog)
 	}
 	if status := response.NodeStatus; status != nil {
 		status.CpuNanoseconds, status.ResidentBytes = getCPUTime().Nanoseconds(), getResidentBytes()
