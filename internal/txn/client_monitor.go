@@ -62,11 +62,11 @@ func (m *clientMonitor) isExpired(c *transaction) bool {
 	return m.leader.Loop.Now() >= c.deadline || c.expiresWhenIdle && m.isIdle(c)
 }
 
-// isSweepOverdue reports whether open transaction c had been expired for a whole sweep interval when call
-// arrived. The sweeps of a partition with many open transactions reach each of them less often.
+// isSweepOverdue reports whether open transaction c had passed its timeout, or had been idle for a further
+// sweep interval, when call arrived. The sweeps of a partition with many open transactions reach each of them less often.
 func (m *clientMonitor) isSweepOverdue(c *transaction, call Call) bool {
 	dueTime := call.GetArrivalTime() - service.SweepInterval
-	return dueTime > c.deadline || c.expiresWhenIdle && m.isIdle(c) && m.getSilence(c)-(m.leader.Loop.Now()-dueTime) > api.IdleTimeout
+	return call.GetArrivalTime() > c.deadline || c.expiresWhenIdle && m.isIdle(c) && m.getSilence(c)-(m.leader.Loop.Now()-dueTime) > api.IdleTimeout
 }
 
 // getSweepTime returns when open transaction c can first expire, or give recordPendingDelay a sample.
