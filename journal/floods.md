@@ -15,7 +15,7 @@ Missing limits were found one request type at a time. The fuzzers send every typ
 
 ## Finds
 
-- [Listings and catalogs](bugs/listings-and-catalogs-have-no-bound.md), and [waiting reads](bugs/deferred-reads-have-no-byte-limit.md).
+- [Listings and catalogs](bugs/listings-and-catalogs-have-no-bound.md), [waiting reads](bugs/deferred-reads-have-no-byte-limit.md), and [requests to a node](bugs/node-requests-miss-their-backlog.md).
 - 20 s of `UpdateFeed`, about 100 MB of entries per second, took a node to 2,437 MiB. Its heap had the entries that it retained for a lagging follower, faster than it could save them.
 
 ## Not covered

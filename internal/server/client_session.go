@@ -122,9 +122,17 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadI
 			conn.AcknowledgeIfSparse()
 		}
 		if release != nil {
-			s.node.CallAfterHandling(request.PartitionId, maxHoldDuration, release)
+			s.node.CallAfterHandling(getLoopPartitionID(request), maxHoldDuration, release)
 		}
 	}
+}
+
+// getLoopPartitionID returns the partition on whose event loop request waits. A request to the node names it in its body.
+func getLoopPartitionID(request *api.Request) uint64 {
+	if resume := request.GetResumePartition(); resume != nil {
+		return cmp.Or(request.PartitionId, resume.GetSourceID())
+	}
+	return cmp.Or(request.PartitionId, request.GetListIncomplete().GetPartitionId(), request.GetGetDigest().GetPartitionId())
 }
 
 func isUserTransaction(request *api.Request) bool {
@@ -142,7 +150,7 @@ func (c *clientSession) waitForCapacity(request *api.Request) {
 	if c.transactionSessionID == 0 {
 		c.transactionSessionID = cmp.Or(request.GetStatement().GetHeader(), request.GetCommit().GetHeader()).GetSessionId()
 	}
-	if request.GetRenewLease() != nil || s.node.EstimateBacklog(request.PartitionId) <= node.MaxBacklog || s.node.GetBacklog() <= node.MaxBacklog {
+	if request.GetRenewLease() != nil || s.node.EstimateBacklog(getLoopPartitionID(request)) <= node.MaxBacklog || s.node.GetBacklog() <= node.MaxBacklog {
 		return
 	}
 	c.LeaveLoop()

@@ -213,7 +213,7 @@ func TestFloodOfEachRequestTypeLeavesNodesServing(t *testing.T) {
 			c.runFlood(t, *floodDuration, senders)
 			t.Logf("responses: %v", results.counts)
 			if flood.newRequest().Body != nil {
-				require.Zero(t, results.counts[api.ErrorCode_ERROR_CODE_INVALID.String()], "requests that have not reached their handler")
+				require.Zero(t, results.counts[api.ErrorCode_ERROR_CODE_INVALID.String()]+results.counts[api.ErrorCode_ERROR_CODE_RANGE_CHANGED.String()], "requests that have not reached their handler")
 			}
 		})
 		if !isPassed {

@@ -60,7 +60,8 @@ type floodedCluster struct {
 }
 
 func startFloodedCluster(t *testing.T) *floodedCluster {
-	options := localcluster.Options{TLS: true, SplitKeys: []string{"m"}, ServerArguments: []string{"--cache-size=64MiB", "--loops=2"}}
+	// The placement controller would split the flooded partition, or move its leader.
+	options := localcluster.Options{TLS: true, SplitKeys: []string{"m"}, ServerArguments: []string{"--cache-size=64MiB", "--loops=2", "--placement-interval=1h"}}
 	c := &floodedCluster{Cluster: startCluster(t, options), tlsByRole: map[string]*tls.Config{}}
 	certificates := filepath.Join(c.Directory, "certs")
 	prefixes := &security.Prefixes{Read: [][]byte{floodedStart}, Write: [][]byte{floodedStart}}
@@ -139,7 +140,7 @@ func (c *floodedCluster) runFlood(t *testing.T, minDuration time.Duration, sende
 	for endTime := time.Now().Add(minDuration); roundCount < minRoundCount || time.Now().Before(endTime); roundCount++ {
 		startTime := time.Now()
 		err := c.payAndScan(ctx)
-		require.NoError(t, context.Cause(ctx))
+		require.NoError(t, context.Cause(ctx), "the other client got %v after %d rounds", err, roundCount)
 		require.NoError(t, err)
 		slowestRound = max(slowestRound, time.Since(startTime))
 	}
