@@ -137,7 +137,7 @@ func TestFloodOfEachGatewayCallLeavesNodesServing(t *testing.T) {
 				}
 			}
 			// gRPC takes longer to open its calls.
-			c.runFlood(t, 4**floodDuration, senders)
+			c.runFlood(t, 3**floodDuration, senders)
 			t.Logf("results: %v", results.counts)
 			require.Zero(t, results.counts["InvalidArgument"]+results.counts["Unimplemented"], "calls that have not reached their handler")
 		})

@@ -82,6 +82,10 @@ func startFloodedCluster(t *testing.T) *floodedCluster {
 	require.NoError(t, store.Put(ctx, largeRowKey, make([]byte, api.MaxValueBytes)))
 	_, err = store.CreateNamedSnapshot(ctx, client.NamedSnapshotConfig{Name: floodedName})
 	require.NoError(t, err)
+	holder := store.Begin(client.WithTimeout(time.Hour))
+	t.Cleanup(holder.Rollback)
+	_, _, err = holder.GetForUpdate(ctx, lockedKey)
+	require.NoError(t, err)
 	callMetadata := func(request *api.Request) *api.Response {
 		request.PartitionId = api.MetadataPartitionID
 		response, err := c.operator.GetRouter().Call(ctx, request, 0)
@@ -118,11 +122,6 @@ func (c *floodedCluster) runFlood(t *testing.T, minDuration time.Duration, sende
 	var starts, tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer fail(nil)
-	holder := c.store.Begin()
-	defer holder.Rollback()
-	_, _, err := holder.GetForUpdate(ctx, lockedKey)
-	require.NoError(t, err)
-
 	var peakMiB atomic.Int64
 	tasks.Go(func() { fail(c.watchMemory(ctx, &peakMiB)) })
 	for _, send := range senders {
