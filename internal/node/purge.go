@@ -51,11 +51,11 @@ func (n *Node) raiseWatermark(watermark int64) {
 	n.maxWatermark.Store(max(n.maxWatermark.Load(), watermark))
 }
 
-// getExpiryBound returns nil until an outcome has expired.
+// getExpiryBound returns nil until an outcome has expired, or a replica has an abort fence.
 func (n *Node) getExpiryBound() *api.ExpiryBound {
 	watermark := n.maxWatermark.Load()
-	if watermark == 0 {
-		return nil
+	if fenceBound := n.replicas.GetAbortFenceBound(); watermark == 0 || fenceBound.GetWatermark() > watermark {
+		return fenceBound
 	}
 	return &api.ExpiryBound{Watermark: watermark, StartTime: watermark + int64(n.config.Settings.Retention)}
 }

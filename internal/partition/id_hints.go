@@ -22,6 +22,19 @@ func (c *call) addIDHints(response *api.Response) {
 		watermark := r.state.State.ExpiryTimestamp
 		response.ExpiryBound = &api.ExpiryBound{Watermark: watermark, StartTime: max(watermark, r.state.Outcomes.GetPurgeLimit()+int64(c.worker.resources.Settings.Retention))}
 	} else if response.Outcome.GetState() == api.TransactionState_TRANSACTION_STATE_ABORTED {
-		response.ExpiryBound = r.leader.manager.GetAbortFenceBound(c.request)
+		response.ExpiryBound = c.worker.replicaStore.GetAbortFenceBound()
 	}
+}
+
+// GetAbortFenceBound returns what a client needs whose clock is behind the abort fence of one of
+// the node's replicas, or nil if none has one. It is safe for concurrent use.
+func (s *ReplicaStore) GetAbortFenceBound() *api.ExpiryBound {
+	var fence int64
+	for _, w := range s.workers {
+		fence = max(fence, w.store.GetMaxAbortFence())
+	}
+	if fence == 0 {
+		return nil
+	}
+	return &api.ExpiryBound{Watermark: fence, StartTime: max(fence+int64(s.Settings.AbortFenceDelay), s.GetClampedTime())}
 }

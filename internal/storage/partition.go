@@ -52,6 +52,7 @@ func newState(partition *api.Descriptor) *logpb.PartitionState {
 
 func (s *Store) newPartition(state *logpb.PartitionState, now time.Duration) *Partition {
 	keys := keySpace{s, state.Partition.Id, getTable(state.Partition.Id)}
+	s.recordAbortFence(state.AbortFence)
 	p := &Partition{
 		State: state, keySpace: keys,
 		Intents:  Intents{keys, state},

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/internal/disk/engine"
@@ -22,6 +23,9 @@ const maxDeferredFactor = 4
 type Store struct {
 	// AllowsVolatileHandoffs reports whether format.VolatileHandoffs is active.
 	AllowsVolatileHandoffs func() bool
+
+	// maxAbortFence is the highest of the partitions that the store has had.
+	maxAbortFence atomic.Int64
 
 	outcomeFilter outcomeFilter
 	engine        engine.Engine

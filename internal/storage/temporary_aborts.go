@@ -17,6 +17,7 @@ func (o *Outcomes) addTemporaryAbort(id api.TransactionID, outcome *api.Outcome,
 	if abortFence > o.state.AbortFence {
 		o.deleteTemporaryAborts(abortFence)
 		o.state.AbortFence, o.state.TemporaryAbortCount = abortFence, 0
+		o.store.recordAbortFence(abortFence)
 	}
 	if id.StartTime() < o.state.PurgedBefore || o.PrecedesAbortFence(id) {
 		return
@@ -44,4 +45,11 @@ func (o *Outcomes) deleteTemporaryAborts(endTime int64) {
 	if o.mayHaveTemporaryAborts() {
 		o.store.deleteSpan(o.makeOutcomeSpan(kindTemporaryAbort, 0, endTime-1))
 	}
+}
+
+// GetMaxAbortFence returns the highest abort fence of the store's partitions, or 0. It is safe for concurrent use.
+func (s *Store) GetMaxAbortFence() int64 { return s.maxAbortFence.Load() }
+
+func (s *Store) recordAbortFence(abortFence int64) {
+	s.maxAbortFence.Store(max(s.maxAbortFence.Load(), abortFence))
 }

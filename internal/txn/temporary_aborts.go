@@ -4,7 +4,6 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
-	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
 // A refusal is final only with an abort record, so a partition with a full disk logs those as fast as
@@ -54,13 +53,4 @@ func (m *Manager) answerFromAbortFence(call Call, status *api.Status) (isAnswere
 	outcome := api.NewAbortedOutcome(api.AbortCause_ABORT_CAUSE_SETTLED)
 	m.leader.RespondAsLeader(call, &api.Response{Outcome: m.resolver.AddAbortReceipt(call, id, outcome)})
 	return true
-}
-
-// GetAbortFenceBound returns what a client needs whose clock is behind the fence, if that has refused request.
-func (m *Manager) GetAbortFenceBound(request *api.Request) *api.ExpiryBound {
-	header, fence := service.GetHeader(request), m.partition.State.AbortFence
-	if len(header.GetId()) != api.TransactionIDBytes || !m.partition.Outcomes.PrecedesAbortFence(api.TransactionID(header.Id)) {
-		return nil
-	}
-	return &api.ExpiryBound{Watermark: fence, StartTime: max(fence+int64(m.Settings.AbortFenceDelay), m.GetClampedTime())}
 }
