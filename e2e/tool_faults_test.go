@@ -101,3 +101,17 @@ func TestKafkaSinkExplainsExpiredCursor(t *testing.T) {
 	c.requireCommandFailure("use a new --topic with --initial-scan", listArguments("ledger")...)
 	c.runCommand(listArguments("successor")...)
 }
+
+func TestScanEndsAtOneSignalWhileStandardErrorIsStalledToo(t *testing.T) {
+	c := startCluster(t)
+	c.commitRows(rows{"alice": strings.Repeat("v", api.MaxValueBytes)})
+	reader, writer, err := os.Pipe()
+	c.requireSuccess(err)
+	defer reader.Close()
+	command := c.newCommand("scan", "", "")
+	command.Stdout, command.Stderr = writer, writer
+	c.requireSuccess(errors.Join(command.Start(), writer.Close()))
+	_, err = io.ReadFull(reader, make([]byte, 4096))
+	c.requireSuccess(errors.Join(err, command.Process.Signal(syscall.SIGTERM)))
+	require.EqualError(t, command.Wait(), "exit status 1")
+}

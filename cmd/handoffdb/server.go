@@ -43,7 +43,7 @@ once, and SIGHUP reloads --certs-dir.`,
 				return err
 			}
 			config.MinEpoch, _ = strconv.ParseUint(os.Getenv(minEpochVariable), 10, 64) // It is 0 if unset.
-			log := logqueue.NewWriter(command.ErrOrStderr())
+			log := logqueue.NewWriter(os.Stderr)
 			defer log.Flush()
 			config.FlushLog = log.Flush
 			handler := slog.NewTextHandler(log, &slog.HandlerOptions{Level: flags.logLevel, ReplaceAttr: omitStackTrace})
