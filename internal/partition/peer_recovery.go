@@ -9,22 +9,26 @@ import (
 // peerRecoveries are the latest restarts of other replicas, whose disks may be old copies.
 type peerRecoveries struct {
 	service.PeerRecovery
-	// nodeIDs have recovered since the applied clock has been LeaderClock.
+	// nodeIDs have recovered since the applied clock has been clock.
 	nodeIDs []uint64
+	clock   int64
 }
 
 // HandlePeerRecovery implements rejoin.Target. A leader that was cut off or paused keeps its term if the others
 // lose all that they have done meanwhile. A quorum of voters that have kept running excludes that.
 func (r *replica) HandlePeerRecovery(nodeID uint64) {
 	recoveries, clock := &r.peerRecoveries, r.GetAppliedState().GetClock()
-	if recoveries.LeaderClock != clock {
-		recoveries.nodeIDs = nil
+	if recoveries.clock != clock {
+		*recoveries = peerRecoveries{clock: clock}
 	}
-	if recoveries.Time, recoveries.LeaderClock = r.worker.loop.Now(), clock; !slices.Contains(recoveries.nodeIDs, nodeID) {
+	if recoveries.Time = r.worker.loop.Now(); !slices.Contains(recoveries.nodeIDs, nodeID) {
 		recoveries.nodeIDs = append(recoveries.nodeIDs, nodeID)
 	}
-	if l := r.leader; l != nil && l.manager != nil && !r.descriptor.HasQuorum(l.hasKeptRunning) {
-		l.manager.RecordClockGap()
+	// The clock of any other replica may be far behind, as before the replay of its log.
+	if l := r.leader; l != nil && l.manager != nil {
+		if recoveries.LeaderClock = clock; !r.descriptor.HasQuorum(l.hasKeptRunning) {
+			l.manager.RecordClockGap()
+		}
 	}
 }
 
@@ -33,7 +37,7 @@ func (l *leader) hasKeptRunning(voterID uint64) bool {
 		l.worker.view[voterID].IsReachable && !l.getFollower(voterID).IsRecovering() && !slices.Contains(l.replica.peerRecoveries.nodeIDs, voterID)
 }
 
-// GetPeerRecovery implements txn.Replica. It discards the clock of a follower, which may have been far behind.
+// GetPeerRecovery implements txn.Replica. It discards the clock of a leader that another has replaced.
 func (l *leader) GetPeerRecovery() service.PeerRecovery {
 	r := l.replica
 	if r.election.GetPreviousLeaderID() != l.worker.nodeID {

@@ -44,7 +44,7 @@ type PartitionCaller interface {
 type PeerRecovery struct {
 	// Time is when the local replica learned of it, on the clock of its loop.
 	Time time.Duration
-	// LeaderClock is the applied clock at Time if the local replica has succeeded itself as the leader, or 0.
+	// LeaderClock is the applied clock at Time if the local replica was serving and has succeeded itself, or 0.
 	// The entries that it had proposed without a quorum have advanced the clock since.
 	LeaderClock int64
 }
