@@ -55,7 +55,6 @@ func rollBackAroundLeader(s *sim.Script, isPaused bool) {
 		m.StartProcess()
 	}
 	if s.Network.RemoveFilter(cut); isPaused {
-		survivor.Process.DiscardDeferredInput()
 		survivor.Process.ResumeExecution()
 	}
 	s.PutValue(sim.FirstKey, "later")
