@@ -5,4 +5,5 @@
 - **Fix:** a file has at most about 64 syncs, so a saver that is behind gets faster. At eight times the loop's budget, the unsaved entries are dropped, as on a disk without space.
 - **Rejected by reasoning:** commits could wait for the saver, but they would then pay for a replica that the quorum does not need.
 - **Cost:** that replica then needs a copy.
+- **Measured:** the same flood then took at most 730 MiB in a node (1 run).
 - **Test:** `TestMemoryIsBoundedWhileSaveIsSlow` fails without the fix.
