@@ -18,7 +18,7 @@ type largeResult struct {
 }
 
 func (c *connection) recordLargeResult(response *api.Response) {
-	if response.Result.SizeVT() >= api.LargeMessageBytes {
+	if response.Result.SizeVT()+response.ChangePages.SizeVT() >= api.LargeMessageBytes {
 		c.lastLarge.Store(&largeResult{response.Id, time.Now()})
 	}
 }
@@ -27,7 +27,7 @@ func (c *connection) recordLargeResult(response *api.Response) {
 // requests are still arriving. One result can take longer than any timeout on a slow link. Results are not in the
 // order of their requests, so the earlier ones then include all up to overdueID.
 func (c *connection) isQueuedRead(request *api.Request, overdueID uint64) bool {
-	if request.GetRead() == nil && request.GetStatement() == nil && request.GetRestore().GetRead() == nil {
+	if request.GetRead() == nil && request.GetStatement() == nil && request.GetRestore().GetRead() == nil && request.GetReadChanges() == nil {
 		return false
 	}
 	last := c.lastLarge.Load()
