@@ -41,6 +41,7 @@ func TestReadIsNotSentAgainWhileItsResultArrives(t *testing.T) {
 	for _, read := range []*api.Request{
 		{Body: &api.Request_Read{Read: &api.Read{}}},
 		{Body: &api.Request_Restore{Restore: &api.Restore{Step: &api.Restore_Read{Read: &api.RestoreRead{}}}}},
+		{Body: &api.Request_ReadChanges{ReadChanges: &api.ReadChanges{}}},
 	} {
 		// The node answers a request without a body with the number of reads as the epoch.
 		var readCount uint64
