@@ -224,7 +224,8 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 	}
 	var ageUs int64
 	if !t.isStarted && !t.isDetached() {
-		ageUs = max((now - t.beginTime).Microseconds(), 1)
+		// The ID has the client's time, whose lag would otherwise pass for the transit of the request.
+		ageUs = max((now - t.beginTime + t.client.router.GetClockOffset()).Microseconds(), 1)
 	}
 	header := &p.getStorage().header
 	*header = api.TransactionHeader{

@@ -58,3 +58,44 @@ func TestClientWhoseCommitsWaitForLocksOfOtherPartitionKeepsItsLocks(t *testing.
 		other.runBurst(0)
 	})
 }
+
+// countRerunsOfPausingClient runs transactions that pause while they hold a key for which another client waits.
+func countRerunsOfPausingClient(s *sim.Script, clockLag time.Duration) int {
+	const pause, orderCount = 700 * time.Millisecond, 16
+	worker, waiters := newRemoteStream(s, 1), newRemoteStream(s, 1)
+	worker.host.ClockOffset = -clockLag
+	waiters.startArrivals(5, pause*orderCount)
+	attemptCount := 0
+	for range orderCount {
+		ctx := worker.host.NewTimeoutContext(worker.timeout)
+		s.RequireSuccess("run the order", s.WaitForTask("the order", worker.host.StartTask(func() error {
+			return worker.store.Run(ctx, func(txn *client.Txn) error {
+				attemptCount++
+				if _, _, err := txn.GetForUpdate(ctx, []byte("b0")); err != nil {
+					return err
+				}
+				s.RequireSuccess("pause", worker.host.Sleep(ctx, pause))
+				return txn.Put(ctx, []byte("b1"), []byte("1"))
+			})
+		})))
+	}
+	waiters.requireCommits(0)
+	return attemptCount - orderCount
+}
+
+func TestPausingClientWithLateClockKeepsItsLocks(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		rerunCount := countRerunsOfPausingClient(s, 5*time.Second)
+		s.Require(rerunCount == 0, "rerunCount is %d, expected 0", rerunCount)
+	})
+}
+
+// Expected to fail: it must also keep them if the lag is too small for the client to correct.
+func TestKnownIssuePausingClientWithSlightlyLateClockLosesConflicts(t *testing.T) {
+	t.Parallel()
+	sim.SearchKnownIssue(t, 5, sim.NewScriptConfig(), func(s *sim.Script) (isShown bool, actual any) {
+		rerunCount := countRerunsOfPausingClient(s, 280*time.Millisecond)
+		return rerunCount > 0, rerunCount
+	})
+}
