@@ -24,6 +24,18 @@
 | 2 alone | 9 to 13, with up to 418 refused |
 | All three, ten seeds | 4.7 to 5.8, with none refused |
 
+On an idle 32-core machine, b76e0171 alternated four times with a00ab580, which also has other changes. No payment failed.
+
+| | b76e0171 | a00ab580 |
+|---|---|---|
+| A crash during a catch-up, one-core nodes at 60%: slowest payment, s | 9.8, 10.0, 3.5, 6.6 | 4.1, 4.3, 3.4, **7.7** |
+| A pause of 2 s, 3,000 clients at 80% of the remaining capacity: slowest payment, ms | 713, 709, 631, 1,041 | **1,010, 1,438, 1,020**, 707 |
+| Saturated payments per server core-second | 12,189, 12,272, 13,203, 12,726 | 12,747, 12,373, 12,132, 12,057 |
+
+A second comparison of the pause, with b5994542 just before these changes, did not attribute its rise to them. In the two least disturbed rounds, that build took 826 to 1,840 ms and this one 676 to 978.
+The host then withheld several CPUs, which overloaded the nodes. Two of six runs of this build failed 23 and 7,856 payments, as did variants without any one of the three changes. None of nine runs of b5994542
+did, but six of those had measured half the capacity or less. That difference was not traced.
+
 **What did not help.** Skipping rounds only while the loop's queue is delayed, since the first sweep precedes that. Giving fresh calls one turn in 16 instead of 4 gained 0.4 s.
 The same precedence after each split or transfer of a hot range left its slowest payment at 12 s: that backlog is from an excess, and the load stays near the capacity.
 
