@@ -89,10 +89,10 @@ func findLastRecord(records []sequenceRecord, nodeID uint64) int {
 	return -1
 }
 
-// hasLostVotersBeforePromotion reports whether the running voters are no quorum, and a voter has failed before a demoted replica could vote again.
+// hasLostVotersBeforePromotion reports whether the running voters are no quorum, and a voter has failed before a returning learner could vote.
 func (s *faultSequence) hasLostVotersBeforePromotion(state *replicaStates) bool {
 	return slices.ContainsFunc(state.configurations, func(partition *api.Descriptor) bool {
-		return !partition.HasQuorum(s.isRunning) && slices.ContainsFunc(partition.Demoted, func(learnerID uint64) bool {
+		return !partition.HasQuorum(s.isRunning) && slices.ContainsFunc(partition.Learners, func(learnerID uint64) bool {
 			returnIndex := findLastRecord(s.records, learnerID)
 			return s.isRunning(learnerID) && returnIndex >= 0 && slices.ContainsFunc(s.listAbsentNodes(partition.Voters), func(voterID uint64) bool {
 				return s.records[findLastRecord(s.records, voterID)].startTime < s.records[returnIndex].endTime+demotionDuration
