@@ -56,15 +56,20 @@ func (n *Node) AwaitsDemotion() bool {
 		len(metadata.Voters) >= api.ReplicaCount && metadata.HasMajorityAfterRemoval(n.id, func(id uint64) bool { return view[id].IsHealthy() })
 }
 
-// SilenceReplicas implements cleanstop.Node.
-func (n *Node) SilenceReplicas(done func([]*api.StoppedReplica)) (isSilenced bool) {
+// CanReachMetadata implements cleanstop.Node.
+func (n *Node) CanReachMetadata() bool {
 	// The node does not monitor a metadata voter with which it shares no partition.
 	view := n.getSharedView()
 	isAvailable := func(id uint64) bool {
 		peer, isMonitored := view[id]
 		return peer.IsReachable || !isMonitored
 	}
-	if n.GetLeaderCount() > 0 || !n.directory.GetRoute(api.MetadataPartitionID).GetPartition().CanAcknowledge(isAvailable) {
+	return n.directory.GetRoute(api.MetadataPartitionID).GetPartition().CanAcknowledge(isAvailable)
+}
+
+// SilenceReplicas implements cleanstop.Node.
+func (n *Node) SilenceReplicas(done func([]*api.StoppedReplica)) (isSilenced bool) {
+	if n.GetLeaderCount() > 0 || !n.CanReachMetadata() {
 		return false
 	}
 	n.replicas.SilenceReplicas(done)

@@ -24,8 +24,9 @@ const (
 	admissionPollInterval = 20 * time.Millisecond
 	// roundTimeout bounds the requests of one poll.
 	roundTimeout = 3 * time.Second
-	// stopTimeout is the most that a receipt delays a stop.
-	stopTimeout = 2 * time.Second
+	// stopTimeout is the most that a receipt delays the stop of a whole cluster. stopRetryTimeout follows it if the
+	// metadata partition still has a majority, and covers its failover and a dozen long round trips.
+	stopTimeout, stopRetryTimeout = 2 * time.Second, 8 * time.Second
 )
 
 var errNotRegistered = errors.New("the metadata partition does not have this process as the node's newest")
@@ -44,6 +45,8 @@ type Node interface {
 	SetReceipts(readID uint64, receipts []*api.StopReceipt)
 	// AwaitsDemotion reports whether the metadata partition is about to demote this stopping node.
 	AwaitsDemotion() bool
+	// CanReachMetadata reports whether enough metadata replicas for a commit may be running.
+	CanReachMetadata() bool
 	// SilenceReplicas makes the replicas of user partitions send nothing from now on, and then calls done with their
 	// durable state. It does neither if the node leads a partition, or the metadata partition cannot commit.
 	SilenceReplicas(done func([]*api.StoppedReplica)) (isSilenced bool)

@@ -28,7 +28,7 @@ func StoreReceipt(ctx context.Context, config Config) (replicaCount int, err err
 			return 0, err
 		}
 	}
-	ctx, cancel := system.WithTimeout(ctx, stopTimeout)
+	firstContext, cancel := system.WithTimeout(ctx, stopTimeout)
 	defer cancel()
 	var receipt atomic.Pointer[api.StopReceipt]
 	setReceipt := func(replicas []*api.StoppedReplica) {
@@ -38,20 +38,30 @@ func StoreReceipt(ctx context.Context, config Config) (replicaCount int, err err
 		return 0, nil
 	}
 	for receipt.Load() == nil {
-		if err := system.Sleep(ctx, collectionPollInterval); err != nil {
+		if err := system.Sleep(firstContext, collectionPollInterval); err != nil {
 			return 0, err
 		}
 	}
 	if replicaCount = len(receipt.Load().Replicas); replicaCount == 0 {
 		return 0, nil
 	}
+	if err = submitReceipt(firstContext, config, receipt.Load()); err != nil && firstContext.Err() != nil && config.Node.CanReachMetadata() {
+		retryContext, cancel := system.WithTimeout(ctx, stopRetryTimeout)
+		defer cancel()
+		err = submitReceipt(retryContext, config, receipt.Load())
+	}
+	return replicaCount, err
+}
+
+// submitReceipt stores receipt and makes it valid. It is idempotent.
+func submitReceipt(ctx context.Context, config Config, receipt *api.StopReceipt) error {
 	cluster, err := admin.ConnectToMetadata(ctx, config.GetClientConfig())
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer cluster.Close()
-	if err := cluster.PutStopReceipt(ctx, receipt.Load()); err != nil {
-		return 0, err
+	if err := cluster.PutStopReceipt(ctx, receipt); err != nil {
+		return err
 	}
 	k := &keeper{Config: config, cluster: cluster}
 	if err = k.recordStop(ctx); errors.Is(err, errNotRegistered) {
@@ -61,7 +71,7 @@ func StoreReceipt(ctx context.Context, config Config) (replicaCount int, err err
 			err = k.recordStop(ctx)
 		}
 	}
-	return replicaCount, err
+	return err
 }
 
 // recordStop makes the stored receipt valid, if the node's record is that of this process.

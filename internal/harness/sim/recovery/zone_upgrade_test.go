@@ -96,3 +96,29 @@ func TestPartitionServesAfterStopAtTimeOfDemotion(t *testing.T) {
 		})
 	}
 }
+
+// All round trips are 180 ms, and the metadata leader loses power while a node stores its receipt.
+func TestReceiptIsStoredAcrossFailoverOfDistantMetadataLeader(t *testing.T) {
+	t.Parallel()
+	config := newDefaultFiveNodeConfig()
+	config.KeepsReceipts = true
+	for crashDelay := 600 * time.Millisecond; crashDelay <= 1800*time.Millisecond; crashDelay += 300 * time.Millisecond {
+		t.Run(fmt.Sprint(crashDelay), func(t *testing.T) {
+			sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
+				voterIDs := s.LocatePartition(1).Partition.Voters
+				stopped, crashed := s.GetMachine(voterIDs[2]), s.GetMachine(voterIDs[1])
+				s.TransferLeader(api.MetadataPartitionID, crashed.ID)
+				s.RequireSuccess("drain", s.Admin.DrainNodes(s.NewContext(), []uint64{stopped.ID}))
+				s.Network.GetDelay = func(sim.Link) time.Duration { return 90 * time.Millisecond }
+				s.SleepFor(2 * time.Second)
+				stopped.TerminateProcess(func() {})
+				s.SleepFor(crashDelay)
+				crashed.CrashProcess(sim.CrashPowerLoss)
+				s.SleepFor(2 * sim.SettleDuration)
+				s.Network.GetDelay = nil
+				stopped.StartProcess()
+				s.PutValue(sim.FirstKey, "paid")
+			})
+		})
+	}
+}
