@@ -34,7 +34,8 @@ On an idle 32-core machine, b76e0171 alternated four times with a00ab580, which 
 
 A second comparison of the pause, with b5994542 just before these changes, did not attribute its rise to them. In the two least disturbed rounds, that build took 826 to 1,840 ms and this one 676 to 978.
 The host then withheld several CPUs, which overloaded the nodes. Two of six runs of this build failed 23 and 7,856 payments, as did variants without any one of the three changes. None of nine runs of b5994542
-did, but six of those had measured half the capacity or less. That difference was not traced.
+did, but six of those had measured half the capacity or less. That difference was not traced. In the simulator, a pause with nodes that are 1.3 or 1.7 times slower for 6 s
+gave both builds similar latencies with 1, 100 and 300 clients, and refusals in 4 of 24 runs of this one and 3 of the other.
 
 **What did not help.** Skipping rounds only while the loop's queue is delayed, since the first sweep precedes that. Giving fresh calls one turn in 16 instead of 4 gained 0.4 s.
 The same precedence after each split or transfer of a hot range left its slowest payment at 12 s: that backlog is from an excess, and the load stays near the capacity.

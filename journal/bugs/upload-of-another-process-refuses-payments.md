@@ -28,4 +28,15 @@ Another tester had shown that a burst on the client's own link of 4 Mbit/s made 
 
 **Cost.** A wrong judgement tolerates an own queue of 1.1 s for up to 10 s. The experiment still delays calls by about three round trips. With the simulator's window of 16 permits, one seed in 14 fails a payment at 200 per second.
 
+A client that is short of CPU now refuses more of its own calls, and delays others less. Two clients offered 3,000 payments/s each to the same 20,000 accounts, and one was stopped for 90 of every 100 ms for 8 s.
+The machine was shared, with 2 to 47% of steal time. No outcome was unknown, and the healthy client failed none.
+
+| Four alternating runs | b76e0171 | With this change and [the report of its round trip](slow-client-with-few-transactions-per-node-holds-keys.md) |
+|---|---|---|
+| The healthy client's p99, ms | 272, 730, 504, 356 | 33, 443, 36, 197 |
+| Its slowest payment, s | 1.6, 2.5, 2.8, 1.6 | 0.6, 1.9, 0.6, 1.5 |
+| The starved client's failures, of 30,000 | 787, 0, 1,198, 0 | **2,992, 4,241, 2,557, 2,032** |
+
+In the one run whose errors were read, all were refusals, and the first came from the client's own queue.
+
 **Test.** `TestUploadOfAnotherProcessRefusesNoPayment`.
