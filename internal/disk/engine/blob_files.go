@@ -2,12 +2,10 @@ package engine
 
 import (
 	"bytes"
+	"math"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/handoffdb/handoffdb/internal/disk/volume"
 )
 
 // Invariant: Pebble gets no error from the last write, the sync or the close of a blob file.
@@ -45,14 +43,8 @@ type blobFile struct {
 }
 
 func (f *blobFile) Write(data []byte) (int, error) {
-	for rest := data; ; time.Sleep(noSpaceDelay) {
-		byteCount, err := f.File.Write(rest)
-		if !volume.IsOutOfSpace(err) {
-			return len(data), f.checkError(err)
-		}
-		rest = rest[byteCount:]
-		f.options.Space.HandleNoSpace(err)
-	}
+	byteCount, err := writeWithReserve(f.File, data, f.options.Space, math.MaxInt)
+	return byteCount, f.checkError(err)
 }
 
 func (f *blobFile) Sync() error     { return f.checkError(f.File.Sync()) }

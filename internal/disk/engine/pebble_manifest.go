@@ -115,7 +115,7 @@ func (s *manifestFileSystem) Create(name string, category vfs.DiskWriteCategory)
 	if err != nil || category != manifestCategory {
 		return file, err
 	}
-	s.newest = &manifestFile{File: file}
+	s.newest = &manifestFile{File: file, space: s.options.Space}
 	s.newest.end.FileNumber, err = parseManifestName(s.PathBase(name))
 	// Pebble syncs the directory only after its marker names this file.
 	if err := errors.Join(err, volume.SyncDirectory(s.FS, s.PathDir(name))); err != nil {
@@ -143,13 +143,16 @@ func (s *manifestFileSystem) handleManifestCreated(info pebble.ManifestCreateInf
 
 type manifestFile struct {
 	vfs.File
-	end syncmarker.Position
+	space SpaceMonitor
+	end   syncmarker.Position
 	// marker is nil until the manifest is current.
 	marker *syncmarker.Marker
 }
 
+// Write does not wait for space beyond the node's reserves, since Pebble deletes no file meanwhile. Its error is fatal.
 func (f *manifestFile) Write(data []byte) (int, error) {
-	byteCount, err := f.File.Write(data)
+	const maxRetryCount = 3
+	byteCount, err := writeWithReserve(f.File, data, f.space, maxRetryCount)
 	f.end.Offset += uint64(byteCount)
 	return byteCount, err
 }

@@ -240,3 +240,15 @@ func (f *reservingFile) Close() error {
 	}
 	return err
 }
+
+// writeWithReserve reports up to maxRetryCount writes that lack space to space, and continues after each.
+func writeWithReserve(file vfs.File, data []byte, space SpaceMonitor, maxRetryCount int) (writtenBytes int, err error) {
+	for retryCount := 0; ; retryCount++ {
+		byteCount, err := file.Write(data[writtenBytes:])
+		if writtenBytes += byteCount; !volume.IsOutOfSpace(err) || retryCount == maxRetryCount {
+			return writtenBytes, err
+		}
+		space.HandleNoSpace(err)
+		time.Sleep(noSpaceDelay)
+	}
+}
