@@ -41,6 +41,20 @@ func (s *Service) needsGaps() bool {
 func (s *Service) proposeGap(start int64) {
 	gap := &api.ClockGap{Start: start, End: s.leader.GetClampedTime()}
 	if gap.Start < gap.End {
-		s.leader.Propose(&logpb.Command{Body: &logpb.Command_ClockGap{ClockGap: gap}}, func(storage.Effects) {})
+		s.pendingGaps = append(s.pendingGaps, gap)
+		s.leader.Propose(&logpb.Command{Body: &logpb.Command_ClockGap{ClockGap: gap}}, func(storage.Effects) { s.pendingGaps = s.pendingGaps[1:] })
 	}
+}
+
+// findGap returns the span of the applied and the proposed gaps that end after position, or nil.
+//
+// Invariant: a page reports a gap from its proposal on. An earlier entry may have advanced the applied clock into it.
+func (s *Service) findGap(position int64) *api.ClockGap {
+	span := s.leader.Partition.Changes.FindGap(position)
+	for _, gap := range s.pendingGaps {
+		if position < gap.End {
+			span = &api.ClockGap{Start: min(cmp.Or(span, gap).Start, gap.Start), End: max(span.GetEnd(), gap.End)}
+		}
+	}
+	return span
 }

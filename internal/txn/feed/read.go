@@ -144,7 +144,7 @@ func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Resp
 				timestamp = min(timestamp, partition.GetResolvedTimestamp())
 			}
 			reads[index] = partition.Changes.OpenRead(request.FeedId, query, timestamp, intentsByIndex[index])
-			gaps[index] = partition.Changes.FindGap(query.Position.GetTimestamp())
+			gaps[index] = queried.findGap(query.Position.GetTimestamp())
 			result.MaxClock = max(result.MaxClock, partition.State.Clock)
 		}
 	}

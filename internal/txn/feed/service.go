@@ -59,6 +59,7 @@ type Service struct {
 	proposedCatalog *api.FeedCatalog
 	// These describe the unapplied proposals.
 	pendingSyncCount, pendingUpdateCount int
+	pendingGaps                          []*api.ClockGap
 	isTrimming, isAdvancingClock         bool
 }
 
