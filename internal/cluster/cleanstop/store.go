@@ -3,6 +3,7 @@ package cleanstop
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,16 @@ func StoreReceipt(ctx context.Context, config Config) (replicaCount int, err err
 	setReceipt := func(replicas []*api.StoppedReplica) {
 		receipt.Store(&api.StopReceipt{Process: config.Process, Replicas: replicas})
 	}
-	if !config.Node.CanUseReceipts() || !config.Node.SilenceReplicas(setReceipt) {
+	if !config.Node.CanUseReceipts() {
 		return 0, nil
+	}
+	for !config.Node.SilenceReplicas(setReceipt) {
+		if !config.Node.CanReachMetadata() {
+			return 0, nil
+		}
+		if err := system.Sleep(firstContext, collectionPollInterval); err != nil {
+			return 0, fmt.Errorf("hand off a partition that the node has won since its drain: %w", err)
+		}
 	}
 	for receipt.Load() == nil {
 		if err := system.Sleep(firstContext, collectionPollInterval); err != nil {
