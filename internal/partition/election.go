@@ -5,6 +5,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/base/metrics"
 	"github.com/handoffdb/handoffdb/internal/partition/consensus"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/peerpb"
 )
 
@@ -27,7 +28,9 @@ func (r *replica) scheduleElection() {
 }
 
 func (r *replica) getElectorate() consensus.Electorate {
-	return consensus.Electorate{Partition: r.descriptor, View: r.worker.view, LaggingIDs: r.lagging.ListIDs()}
+	return consensus.Electorate{
+		Partition: r.descriptor, View: r.worker.view, LaggingIDs: r.lagging.ListIDs(), HasUnshiftedOrder: !r.worker.directory.IsActive(format.ShiftedCampaigns),
+	}
 }
 
 func (r *replica) campaign() {

@@ -6,7 +6,7 @@ Found by a model tester, with two preferred nodes of two loops each.
 
 **Fix.** Each block of consecutive IDs is shifted by a hash, so the counts per node stay exact. Hashing each ID instead lost that for small clusters.
 
-**Cost.** During an upgrade, two builds can disagree on the order. Both then campaign at once, which the tie rule decides, or 30 ms later.
+**Upgrade.** I first expected the tie rule to decide between two builds that disagree on the order. A model tester then saw two terms per failover in six of six crashes of a mixed cluster, against one with the release alone. The shift now waits for format version 5.
 
 **Tests.** `TestFirstCandidatesSpreadOverEveryLoop` failed with all leaders of a loop on one node of two. `TestPreferredNodesLeadOnBothLoops` was the expected failure.
 

@@ -17,7 +17,7 @@ func (e Electorate) rankCandidate(partitionID, selfID uint64, candidateIDs []uin
 			equalIDs = append(equalIDs, id)
 		}
 	}
-	for offset := getRotation(partitionID, uint64(len(equalIDs))); equalIDs[offset%uint64(len(equalIDs))] != selfID; offset++ {
+	for offset := e.getRotation(partitionID, uint64(len(equalIDs))); equalIDs[offset%uint64(len(equalIDs))] != selfID; offset++ {
 		rank++
 	}
 	return rank
@@ -26,7 +26,10 @@ func (e Electorate) rankCandidate(partitionID, selfID uint64, candidateIDs []uin
 // getRotation returns an offset that differs, modulo count, within each block of count consecutive partition IDs.
 // The ID alone could give all partitions of a loop the same first candidate, since it also selects the loop.
 // Each block is therefore shifted by its Fibonacci hash, which spreads any arithmetic progression.
-func getRotation(partitionID, count uint64) uint64 {
+func (e Electorate) getRotation(partitionID, count uint64) uint64 {
+	if e.HasUnshiftedOrder {
+		return partitionID
+	}
 	const inverseGoldenRatio = 0x9E3779B97F4A7C15
 	shift, _ := bits.Mul64((partitionID-1)/count*inverseGoldenRatio, count)
 	return partitionID%count + shift

@@ -25,3 +25,10 @@ func TestFirstCandidatesSpreadOverEveryLoop(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderMatchesFormatVersion4UntilActivation(t *testing.T) {
+	candidateIDs := []uint64{0, 1, 2}
+	for partitionID := range uint64(100) {
+		require.Zero(t, Electorate{HasUnshiftedOrder: true}.rankCandidate(partitionID, partitionID%3, candidateIDs), "partition %d", partitionID)
+	}
+}

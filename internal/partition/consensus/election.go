@@ -53,6 +53,8 @@ type Electorate struct {
 	View      liveness.View
 	// LaggingIDs are the voters that have not caught up, and so cannot win.
 	LaggingIDs []uint64
+	// HasUnshiftedOrder is set until format.ShiftedCampaigns is active.
+	HasUnshiftedOrder bool
 }
 
 // getRoundTrip returns the longest round trip from selfID to a reachable voter.

@@ -59,6 +59,9 @@ const ReplicaChecks Feature = 4
 // RequestedIDs keeps the IDs of the latest creations in the catalogs of feeds and named snapshots.
 const RequestedIDs Feature = 5
 
+// ShiftedCampaigns changes which voter of a partition campaigns first. Voters that disagree on that split their votes.
+const ShiftedCampaigns Feature = 5
+
 // SplitOffRows keeps a replica that has missed a split until the new partitions have answered a
 // peerpb.RangeQuery, and lets an unsafe recovery give them its rows.
 const SplitOffRows Feature = 4
