@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -147,16 +148,33 @@ func (m *model) acceptsReplicas(n Node) bool {
 	return n.isEligible()
 }
 
-// canUseDrainedNode reports whether action adds a missing replica or lowers the cost of the placement, on a drained node.
+// canUseDrainedNode reports whether the drained target of action lowers the cost of the placement, or if undrained nodes cannot supply the missing replicas as well.
 func (m *model) canUseDrainedNode(action Action) bool {
 	p := newPlanner(m.State, m.settings)
 	part := p.partitions[slices.IndexFunc(p.partitions, func(part *partition) bool { return part.Id == action.PartitionID })]
 	to := p.nodes[action.ToID-1]
-	if !to.IsLive || !to.isActive() || !to.IsDraining || action.FromID == 0 {
-		return to.IsLive && to.isActive() && to.IsDraining
+	if !to.IsLive || !to.isActive() || !to.IsDraining {
+		return false
+	}
+	if action.FromID == 0 {
+		return to.acceptsReplicas || findLowestCost(p, part, part.replicas, p.nodes) < findLowestCost(p, part, part.replicas, p.eligible)
 	}
 	from := p.nodes[action.FromID-1]
 	return from.IsLive && from.isActive() && p.getCost(part, to, listOthers(part.replicas, from)) < p.getCost(part, from, part.replicas)
+}
+
+// findLowestCost returns that of the best completion of replicas by spares, or infinity if they are too few.
+func findLowestCost(p *planner, part *partition, replicas, spares []*node) float64 {
+	if len(replicas) == part.voterCount {
+		return float64(p.topology.GetPartitionCost(appendLocations(nil, replicas, nil), part.voterCount))
+	}
+	cost := math.Inf(1)
+	for index, spare := range spares {
+		if !slices.Contains(replicas, spare) {
+			cost = min(cost, findLowestCost(p, part, append(slices.Clip(replicas), spare), spares[index+1:]))
+		}
+	}
+	return cost
 }
 
 func (m *model) applyMove(action Action) {
