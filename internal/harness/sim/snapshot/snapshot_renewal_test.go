@@ -33,7 +33,7 @@ func TestRenewedSnapshotOutlastsOutageOfOnePartition(t *testing.T) {
 // An export or a backup has such a snapshot.
 func TestRenewedSnapshotOutlastsLongOutageOfItsPartitions(t *testing.T) {
 	t.Parallel()
-	const timeout, outageDuration = 5 * time.Minute, 320 * time.Second
+	const timeout, outageDuration = 3 * time.Minute, 200 * time.Second
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
 		s.PutValue(sim.FirstKey, "old")
 		snapshot, err := s.Store.OpenSnapshot(s.NewContext(), nil, nil, client.WithTimeout(timeout), client.WithRenewal())
@@ -46,7 +46,7 @@ func TestRenewedSnapshotOutlastsLongOutageOfItsPartitions(t *testing.T) {
 		}
 		s.SleepFor(outageDuration + 10*time.Second)
 		s.RequireValue(snapshot, sim.FirstKey, "old")
-		s.SleepFor(timeout * 4 / 5)
+		s.SleepFor(timeout * 3 / 2)
 		s.RequireValue(snapshot, sim.FirstKey, "old")
 	})
 }
