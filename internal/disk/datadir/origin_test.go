@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -99,7 +100,7 @@ func TestIdentityOnBtrfsContradictsOtherFileSystems(t *testing.T) {
 
 func TestStartDeletesTemporaryFilesOfCrashes(t *testing.T) {
 	path := createDirectoryWithOrigin(t, nodeenv.DiskEvidence{})
-	temporaryPaths := []string{filepath.Join(path, logDirectory, ".origin.json.CRASHED"), filepath.Join(path, ".processes.json.CRASHED")}
+	temporaryPaths := []string{filepath.Join(path, logDirectory, ".origin.json."+rand.Text()), filepath.Join(path, ".processes.json."+rand.Text())}
 	for _, temporaryPath := range temporaryPaths {
 		require.NoError(t, os.WriteFile(temporaryPath, nil, 0o600))
 	}
