@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
@@ -38,6 +39,9 @@ func WriteWith(path string, mode os.FileMode, writeContent func(*os.File) error)
 	return volume.SyncDirectory(volume.FileSystem, directory)
 }
 
+// randomSuffixPattern matches the results of rand.Text, and no suffix that an operator would choose.
+var randomSuffixPattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+
 func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
 
 // RemoveTemporaries deletes the files that crashes during writes of path have left. The caller
@@ -46,7 +50,7 @@ func RemoveTemporaries(path string) error {
 	directory := filepath.Dir(path)
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), getTemporaryPrefix(path)) {
+		if suffix, isFound := strings.CutPrefix(entry.Name(), getTemporaryPrefix(path)); isFound && randomSuffixPattern.MatchString(suffix) {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
 		}
 	}
