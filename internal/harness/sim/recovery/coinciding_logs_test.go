@@ -44,11 +44,16 @@ func TestOmittedVoterReportsDivergenceAtFirstEntryOfTerm(t *testing.T) {
 		}
 		clear(s.Leaders)
 		candidateID = 4
+		// The other partitions have evidence against the old disks, which would block partition 1.
+		evidence := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool {
+			return message.PartitionId != 1 && (message.GetRecoveryProbe() != nil || message.GetRecoveryReply() != nil || message.GetRecoveryRelay() != nil)
+		})
 		s.GetMachine(2).RestartFrom(oldDisks[0])
 		s.GetMachine(3).RestartFrom(oldDisks[1])
 		s.GetMachine(4).StartProcess()
 		s.GetMachine(5).StartProcess()
 		s.PutValue([]byte("c"), "later")
+		s.Network.RemoveFilter(evidence)
 		s.Network.RemoveFilter(campaigns)
 		// The first append of node 4 would contradict an entry of node 1. Those of a later leader do not.
 		s.TransferLeader(1, 5)
