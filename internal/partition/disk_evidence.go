@@ -31,6 +31,18 @@ func (s *ReplicaStore) applyDiskEvidence() {
 	})
 }
 
+// markRecoveringReplicas applies one replica's evidence of a rollback to the others. See rejoin.NewDiskCheck.
+func (s *ReplicaStore) markRecoveringReplicas(done func()) {
+	s.intactRanges.DeleteAncestors()
+	s.runOnWorkers(func(_ int, w *worker, finished func()) {
+		for _, r := range w.replicas.Members() {
+			r.rejoin.ApplyRollback()
+		}
+		w.rejoin.ApplyRollback(w.logs)
+		w.logs.CallAfterSync(finished)
+	}, done)
+}
+
 // markUnloggedChildren passes HasLostData and HasDroppedTail on to the replicas that the engine has
 // and the log does not. A crash leaves a child in that state, and its parent precedes it.
 func (s *ReplicaStore) markUnloggedChildren(isLogged map[uint64]bool) {

@@ -15,6 +15,7 @@ func newRejoinService(w *worker) *rejoin.Service {
 	return rejoin.NewService(rejoin.Config{
 		NodeID: w.nodeID, JoinAddresses: s.JoinAddresses, Loop: w.loop, Metrics: w.metrics, Logger: s.Logger, Directory: w.directory, IntactRanges: s.intactRanges,
 		Receipts:    &s.receipts,
+		DiskCheck:   s.diskCheck,
 		GetRandom:   w.runtime.GetRandom,
 		GetView:     func() liveness.View { return w.view },
 		SendMessage: w.sendToPeer,

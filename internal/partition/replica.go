@@ -122,6 +122,7 @@ func (w *worker) loadReplica(partitionID uint64, log *raftlog.Log, pages []logst
 	log.RestorePages(pages)
 	r.log.ReleaseEntries()
 	w.replicaStore.claims.UpdateClaims(r.descriptor)
+	r.rejoin.JoinDiskCheck()
 	w.loop.Post(r.startRecovery)
 	return childIDs
 }

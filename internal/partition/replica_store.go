@@ -64,6 +64,7 @@ type ReplicaStore struct {
 	claims            *claims.Table
 	receipts          rejoin.Receipts
 	intactRanges      *rejoin.IntactRanges
+	diskCheck         *rejoin.DiskCheck
 	recoveryLock      recoveryLock
 	// lossClocks is the last ListIncomplete with a clocks_id and clocks.
 	lossClocks    atomic.Pointer[api.ListIncomplete]
@@ -86,7 +87,7 @@ func NewReplicaStore(config Config) (*ReplicaStore, error) {
 	if s.logStore = logStore; err != nil {
 		return nil, err
 	}
-	s.intactRanges = rejoin.LoadIntactRanges(s.Engine, s.claims)
+	s.intactRanges, s.diskCheck = rejoin.LoadIntactRanges(s.Engine, s.claims), rejoin.NewDiskCheck(s.markRecoveringReplicas)
 	for _, w := range s.workers {
 		w.logs, w.rejoin = newLogStore(w), newRejoinService(w)
 	}

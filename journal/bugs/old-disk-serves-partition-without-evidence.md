@@ -1,4 +1,4 @@
-# Open: a disk that one partition reports as old serves its other partitions
+# A disk that one partition reported as old served its other partitions
 
 Found by a model tester, on real processes, from a simulator failure in the metadata partition.
 
@@ -6,6 +6,24 @@ Found by a model tester, on real processes, from a simulator failure in the meta
 
 **Cause.** Each partition records what it has seen of its own replicas, although a rollback affects the node's whole log.
 
-**Not fixed.** Marking a node's other replicas once one is refuted would race with their recoveries, which take milliseconds. A complete fix needs one durable progress value per node that each recovery compares first, so a new record, a new message and a model. It was not attempted.
+**Fix.** `rejoin.DiskCheck`. A replica whose log lacks an entry that a peer has seen under the same recovery count proves a rollback, and the node marks all its recovering replicas. It marks that replica last, so a crash in between repeats the detection. Two waits close the race, both only beside a marked voter: an unmarked replica takes its count once the reachable voters have answered all replicas of its node, and a marked one once the unmarked voters have taken theirs. No message or record has changed. `model/disk_check.pml` needs each of these rules.
 
-**Test.** `TestKnownIssueOldDiskServesPartitionWithoutEvidence` is expected to fail.
+| Option | Result |
+|---|---|
+| Any refuted replica marks the node | Rejected by the model and a test. A partition that has recovered on a replacement disk refutes the original, so putting that back would no longer end the outage of the others |
+| An already marked replica proves the rollback again at each start | Rejected by reasoning. It would mark replicas that have caught up since |
+| Every restart waits for the check | Not built. It would cover two rolled-back disks, but each restart would wait for the node's slowest partition |
+| One progress value per node | Not built. It needs a record and a message, and has the first option's problem |
+
+A first version let the marked replica continue after its timeout although the voter was down. That voter's next process then confirmed the count before its own check. Its reply is now dropped instead.
+
+**Cost.** Beside an empty disk, a rollback now stops all partitions of those two nodes, also idle ones that have lost nothing, since nothing can prove that. A recovery beside a marked voter waits up to 5 s for a healthy node that does not answer, and a marked replica up to 10 s for a recovering voter.
+
+**Still open,** from reading, without tests. Another partition's evidence does not count, or may come too late:
+
+- beside a second rolled-back disk or a dropped tail, where no voter is marked at first and so nothing waits;
+- if it has a later recovery count than the disk;
+- if its node is unreachable until the recovery has ended, or the timeouts pass;
+- for a child that the old disk lacks, if its parent has recovered before the evidence arrived.
+
+**Tests.** `TestEvidenceOfOnePartitionMarksAllReplicasOfOldDisk`, `TestRecoveryBesideRunningVoterAwaitsEvidenceOfOtherPartition` and `TestOldDiskSeeds`. `TestOriginalDiskIsIntactForPartitionThatNoOtherDiskHasServed` guards against the first option. `TestOmittedVoterReportsDivergenceAtFirstEntryOfTerm` needs an undetected rollback, so it now withholds the other partitions' evidence.

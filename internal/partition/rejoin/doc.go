@@ -1,8 +1,8 @@
 // Package rejoin lets a replica return to its partition after a restart, although its disk may be
 // old, copied or empty.
 //
-// Each replica has a [Machine], and each event loop a [Service]. Only [IntactRanges] and [Receipts] are safe for
-// concurrent use. The caller keeps the replica out of Raft until [Target.JoinGroup], and from
+// Each replica has a [Machine], and each event loop a [Service]. Only [DiskCheck], [IntactRanges] and [Receipts] are
+// safe for concurrent use. The caller keeps the replica out of Raft until [Target.JoinGroup], and from
 // then on neither votes for nor campaigns with a log for which [Machine.IsBelowFloor] holds. A
 // machine only reports that a replica must be stopped or deleted; the caller does that.
 //
@@ -47,6 +47,9 @@
 // its recoveries. Leaders and replies pass these on, once they are durable on that member. A
 // recovery has two rounds. The first collects the voters' values. In the second, each voter syncs
 // the new count, and compares its own disk with the collected values before it answers.
+//
+// A log that lacks an entry of its own last process is from a rollback of the whole node, so the
+// [DiskCheck] then marks all recovering replicas. Recoveries beside a marked voter wait for that check.
 //
 // # Divergence
 //

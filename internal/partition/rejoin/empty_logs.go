@@ -25,8 +25,9 @@ func (s *Service) AnswerProbe(partitionID, fromNodeID uint64, probe *peerpb.Reco
 
 // NewEmptyLog returns the log for an empty replica of partition, with the flags for what the node may have lost of it.
 func (s *Service) NewEmptyLog(partition *api.Descriptor) *raftlog.Log {
+	isMarking := s.DiskCheck.isMarkingReplicas()
 	hasLostData, hasDroppedTail := s.IntactRanges.getInheritedFlags(partition)
-	return &raftlog.Log{HasLostData: hasLostData || s.HasEmptyLogLostData(partition.GetId()), HasDroppedTail: hasDroppedTail}
+	return &raftlog.Log{HasLostData: isMarking || hasLostData || s.HasEmptyLogLostData(partition.GetId()), HasDroppedTail: hasDroppedTail}
 }
 
 // HasEmptyLogLostData reports whether KeepEmptyLog has a log of partitionID that has lost data.
@@ -51,6 +52,11 @@ func (s *Service) ApplyDiskEvidence(evidence nodeenv.DiskEvidence, logs *raftlog
 		log.HasLostData = log.HasLostData || evidence.IsCopy
 	}
 	s.RewriteEmptyLogs(logs)
+}
+
+// ApplyRollback is Machine.ApplyRollback for those hard states.
+func (s *Service) ApplyRollback(logs *raftlog.Store) {
+	s.ApplyDiskEvidence(nodeenv.DiskEvidence{IsCopy: true}, logs)
 }
 
 // inheritVote gives a new replica the term, the vote and the progress of the empty one before it.

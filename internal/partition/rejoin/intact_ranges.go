@@ -34,13 +34,15 @@ func LoadIntactRanges(store engine.Engine, table *claims.Table) *IntactRanges {
 	return i
 }
 
-// DeleteAncestors forgets the saved ancestors. It must precede the first message of any replica.
+// DeleteAncestors forgets the saved ancestors.
 func (i *IntactRanges) DeleteAncestors() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	i.ancestors, i.droppedTailAncestors = nil, nil
 	storage.DeleteIntactRanges(i.engine)
 }
 
-// publishFlags must follow each change of HasLostData, HasDroppedTail or isClosed.
+// publishFlags must follow each change of HasLostData, HasDroppedTail, isMarkDeferred or isClosed.
 func (m *Machine) publishFlags() {
 	setMember := func(ids map[uint64]bool, isMember bool) {
 		if isMember && !m.isClosed {
@@ -52,7 +54,7 @@ func (m *Machine) publishFlags() {
 	i := m.service.IntactRanges
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	setMember(i.intactIDs, !m.log.HasLostData)
+	setMember(i.intactIDs, !m.log.HasLostData && !m.diskCheck.isMarkDeferred)
 	setMember(i.droppedTailIDs, m.log.HasDroppedTail)
 }
 

@@ -29,7 +29,9 @@ type lossState struct {
 }
 
 // HasLostData reports whether the replica may lack entries that it has acknowledged.
-func (m *Machine) HasLostData() bool { return m.log.HasLostData || m.loss.isClearing }
+func (m *Machine) HasLostData() bool {
+	return m.log.HasLostData || m.loss.isClearing || m.diskCheck.isMarkDeferred
+}
 
 // setLostData sets the flag so that no confirmation of a copy clears it, or clears it for any cause.
 func (m *Machine) setLostData(hasLostData bool) {

@@ -27,6 +27,7 @@ type Config struct {
 	Directory     *directory.Directory
 	IntactRanges  *IntactRanges
 	Receipts      *Receipts
+	DiskCheck     *DiskCheck
 	GetRandom     func() uint64
 	GetView       func() liveness.View
 	// SendMessage must encode message on the loop, since that refers to the state of a log.
@@ -74,6 +75,7 @@ type Machine struct {
 	recovery   recovery
 	loss       lossState
 	comparison comparison
+	diskCheck  diskCheckState
 	isClosed   bool
 }
 
@@ -89,6 +91,7 @@ func (s *Service) NewMachine(partitionID uint64, log *raftlog.Log, group *consen
 // Close ends the recovery of a replica that is removed or replaced.
 func (m *Machine) Close() {
 	m.isClosed = true
+	m.releaseAwaitedVoters()
 	m.publishFlags()
 }
 

@@ -71,8 +71,8 @@ func (p *testPartition) startReplica(nodeID, term, index uint64) *testReplica {
 	logs.OpenLog(partition.Id, &r.log, raftlog.Consumer{})
 	r.group = consensus.NewGroup(nodeID, partition.Id, &r.log, r.GetAppliedState)
 	r.machine = NewService(Config{
-		Receipts: &Receipts{},
-		NodeID:   nodeID, Loop: p.loop, Metrics: &metrics.Counters{}, Logger: slog.New(slog.DiscardHandler), Directory: directory.New(),
+		Receipts: &Receipts{}, DiskCheck: NewDiskCheck(func(done func()) { done() }),
+		NodeID: nodeID, Loop: p.loop, Metrics: &metrics.Counters{}, Logger: slog.New(slog.DiscardHandler), Directory: directory.New(),
 		IntactRanges: LoadIntactRanges(engine.NewMemory(), claims.NewTable(nil)),
 		GetRandom:    func() uint64 { p.nonce++; return p.nonce },
 		GetView:      func() liveness.View { return nil },
@@ -134,7 +134,7 @@ func TestSkippedSplitKeepsDroppedTailAcrossRestart(t *testing.T) {
 		parent.Close()
 
 		ranges := parent.service.IntactRanges
-		restarted := NewService(Config{IntactRanges: LoadIntactRanges(ranges.engine, ranges.table)})
+		restarted := NewService(Config{DiskCheck: NewDiskCheck(nil), IntactRanges: LoadIntactRanges(ranges.engine, ranges.table)})
 		for _, service := range []*Service{parent.service, restarted} {
 			log := service.NewEmptyLog(&api.Descriptor{Id: 8, Start: []byte("m")})
 			require.False(t, log.HasLostData)

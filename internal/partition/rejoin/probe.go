@@ -54,6 +54,9 @@ func (m *Machine) AnswerProbe(fromNodeID uint64, probe *peerpb.RecoveryProbe) {
 	reply.Progress, reply.RecoveryCount = m.log.Progress, &probe.RecoveryCount
 	reply.CheckedRecoveryCount = max(probe.ExpectedProgress.GetRecoveryCount(), m.log.RecoveryCount)
 	m.log.CallAfterSync(func() { m.service.sendReply(m.partitionID, fromNodeID, probe.RelayNodeId, reply) })
+	if probe.RecoveryCount != 0 && !probe.Marked {
+		m.recordPeerCount(fromNodeID, probe.Nonce)
+	}
 }
 
 // IsAwaitingReply reports whether reply answers a probe of a recovery that has not ended.
@@ -68,10 +71,14 @@ func (m *Machine) RecordReply(fromNodeID uint64, reply *api.RecoveryReply) (isRe
 		(m.isCurrentReply(fromNodeID, previous) || !m.isCurrentReply(fromNodeID, reply)) {
 		return false, false
 	}
+	if previous := m.recovery.replies[fromNodeID]; previous == nil || previous.SenderNonce != reply.SenderNonce {
+		m.diskCheck.waitStartTime = 0
+	}
 	m.recovery.replies[fromNodeID] = reply
 	m.RaiseProgress(fromNodeID, reply.CommitIndex, 0)
 	m.MergeProgress(reply.Progress)
 	m.detectOldDisk(fromNodeID, &api.ReplicaProgress{HeldIndex: reply.HeldIndex, RecoveryCount: m.getRecordedCount(reply)})
+	m.releaseAwaitedVoters()
 	isNewer = reply.Partition.GetGeneration() > m.recovery.newest.Generation
 	if isNewer {
 		m.recovery.newest = reply.Partition

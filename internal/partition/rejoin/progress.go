@@ -84,13 +84,15 @@ func (m *Machine) initializeRecoveryCount() {
 
 // detectOldDisk compares a recovering replica with what peerID knows of it.
 func (m *Machine) detectOldDisk(peerID uint64, expected *api.ReplicaProgress) {
-	if m.log.HasLostData && !m.log.IsUnconfirmedCopy || !m.log.IsOlderThan(expected) {
+	if m.log.HasLostData && !m.log.IsUnconfirmedCopy || m.diskCheck.isMarkDeferred || !m.log.IsOlderThan(expected) {
 		return
 	}
 	m.service.Logger.Warn("replica is older than a peer has seen it, and counts as an empty disk until it has caught up",
 		"partition_id", m.partitionID, "peer", peerID, "last_index", m.log.GetLastIndex(), "expected_index", expected.HeldIndex,
 		"recovery_count", m.log.RecoveryCount, "expected_recovery_count", expected.RecoveryCount)
-	m.RecordLostData()
+	if !m.provesRollback(expected) || !m.markAllReplicas() {
+		m.RecordLostData()
+	}
 }
 
 // getRecordedCount returns this replica's recovery count at the sender of reply.
@@ -106,6 +108,7 @@ func (m *Machine) writeRecoveryCount() {
 		count = max(count, m.getRecordedCount(reply)+1)
 	}
 	m.log.RecoveryCount, m.recovery.hasCount = count, true
+	m.releaseAwaitedVoters()
 	m.log.WriteRecord(nil)
 	m.log.CallAfterSync(func() {
 		if !m.isClosed {

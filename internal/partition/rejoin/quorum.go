@@ -52,5 +52,5 @@ func (m *Machine) mayHideCommitWithout(omittedID uint64) bool {
 // isRepeatingProbes reports whether the replies block the recovery, so that later ones replace them.
 // For the recovery, that is the same as if the earlier probes had been lost.
 func (m *Machine) isRepeatingProbes() bool {
-	return m.recovery.lostVoters != nil || m.recovery.isOmissionBlocked
+	return m.recovery.lostVoters != nil || m.recovery.isOmissionBlocked || m.recovery.isAwaitingVoterChecks
 }

@@ -27,6 +27,8 @@ type recovery struct {
 	// isOmissionBlocked is set if that holds only because one of five voters, or one beside a receipt, has not
 	// answered. The others are then asked again too, since one may catch up, or get its replica from a split.
 	isOmissionBlocked bool
+	// isAwaitingVoterChecks is set while awaitDiskChecks asks voters again.
+	isAwaitingVoterChecks bool
 	// hasOmittedVoter is set once a round has ended without one of five voters.
 	hasOmittedVoter bool
 	// abandonedIDs are the nodes that an operator has declared permanently lost.
@@ -126,11 +128,14 @@ func (m *Machine) SendProbes() {
 
 // advanceRecovery ends the recovery if it can, and returns the nodes that have yet to answer.
 func (m *Machine) advanceRecovery() (unanswered []uint64) {
-	m.recovery.isOmissionBlocked = false
+	if m.diskCheck.isMarkDeferred {
+		return nil
+	}
+	m.recovery.isOmissionBlocked, m.recovery.isAwaitingVoterChecks = false, false
 	if known := m.service.Directory.GetRoute(m.partitionID).GetPartition(); known.GetGeneration() > m.recovery.newest.Generation {
 		m.recovery.newest = known
 	}
-	if m.HasDiverged() {
+	if m.releaseAwaitedVoters(); m.HasDiverged() {
 		m.recovery.lostVoters = m.recovery.newest.Voters
 		return nil
 	}
@@ -160,8 +165,12 @@ func (m *Machine) advanceRecovery() (unanswered []uint64) {
 		return nil
 	}
 	if !m.recovery.hasCount {
+		voterIDs, isChecking := m.awaitDiskChecks()
+		m.recovery.isAwaitingVoterChecks = voterIDs != nil
 		if learnerIDs, isWaiting := m.awaitEvidence(); isWaiting {
-			return learnerIDs
+			return slices.Concat(learnerIDs, voterIDs)
+		} else if isChecking {
+			return voterIDs
 		}
 		if m.dropRefutedReplies() {
 			return m.listUnansweredVoters()

@@ -192,25 +192,3 @@ func TestPowerLossesMarkNoReplica(t *testing.T) {
 		}
 	})
 }
-
-// Expected to fail: partition 1 shows that the disk of node 2 is old, so partition 2 must not serve an old row from it.
-func TestKnownIssueOldDiskServesPartitionWithoutEvidence(t *testing.T) {
-	t.Parallel()
-	sim.RunScriptSeeds(t, newOldDiskConfig(), 1, func(s *sim.Script) {
-		s.MayRepeatTerms = true
-		s.SleepFor(time.Second)
-		image := s.CopyDisk(2)
-		s.PutValue(sim.FirstKey, "replicated")
-		s.SleepFor(2 * time.Second)
-		s.GetMachine(1).CrashProcess(sim.CrashPowerLoss)
-		s.PutValue(sim.SecondKey, "acknowledged")
-		s.GetMachine(2).CrashProcess(sim.CrashPowerLoss)
-		s.WipeDisks(3)
-		s.GetMachine(2).RestartFrom(image)
-		s.GetMachine(1).StartProcess()
-		s.RequireLossReported(sim.FirstKey)
-		_, found, err := s.Store.Get(s.Control.NewTimeoutContext(sim.FailoverTimeout), sim.SecondKey)
-		s.ExpectKnownIssue(err == nil && !found, err)
-		s.RecoverPartitions()
-	})
-}
