@@ -19,7 +19,7 @@ A first version let the marked replica continue after its timeout although the v
 
 **Cost.** Beside an empty disk, a rollback now stops all partitions of those two nodes, also idle ones that have lost nothing, since nothing can prove that. A recovery beside a marked voter waits up to 5 s for a healthy node that does not answer, and a marked replica up to 10 s for a recovering voter.
 
-**Still open,** from reading, without tests. Another partition's evidence does not count, or may come too late:
+**Still open.** `TestKnownIssueTwoOldDisksServeBeforeEvidenceOfOtherPartition` shows the first case, and the others are from reading. Another partition's evidence does not count, or may come too late:
 
 - beside a second rolled-back disk or a dropped tail, where no voter is marked at first and so nothing waits;
 - if it has a later recovery count than the disk;

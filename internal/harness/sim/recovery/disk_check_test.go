@@ -135,3 +135,42 @@ func TestOriginalDiskIsIntactForPartitionThatNoOtherDiskHasServed(t *testing.T) 
 		s.GetMachine(3).RestartFrom(third)
 	})
 }
+
+func TestAcceptedLossResumesAllPartitionsOfOldDisk(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, newOldDiskConfig(), func(s *sim.Script) {
+		s.MayRepeatTerms = true
+		image := commitAfterDiskCopy(s, func() { s.GetMachine(1).CrashProcess(sim.CrashPowerLoss) })
+		s.GetMachine(2).CrashProcess(sim.CrashPowerLoss)
+		s.WipeDisks(3)
+		s.GetMachine(2).RestartFrom(image)
+		s.GetMachine(1).StartProcess()
+		s.RequireLossReported(sim.SecondKey)
+		s.AcceptReportedLoss()
+		s.RequireValue(s.Store, sim.FirstKey, "replicated")
+		s.PutValue(sim.SecondKey, "resumed")
+	})
+}
+
+// Expected to fail: partition 1 shows that two disks are old, so partition 2 must not serve an old row from them.
+// No voter of partition 2 is marked at first, so its recoveries do not wait for the evidence.
+func TestKnownIssueTwoOldDisksServeBeforeEvidenceOfOtherPartition(t *testing.T) {
+	t.Parallel()
+	sim.RunScriptSeeds(t, newOldDiskConfig(), 1, func(s *sim.Script) {
+		s.MayRepeatTerms = true
+		s.SleepFor(time.Second)
+		thirdImage := s.CopyDisk(3)
+		image := commitAfterDiskCopy(s, func() { s.GetMachine(1).CrashProcess(sim.CrashPowerLoss) })
+		s.GetMachine(2).CrashProcess(sim.CrashPowerLoss)
+		cut := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.PartitionId == 1 })
+		s.GetMachine(3).RestartFrom(thirdImage)
+		s.GetMachine(2).RestartFrom(image)
+		s.GetMachine(1).StartProcess()
+		s.SleepFor(time.Second)
+		s.Network.RemoveFilter(cut)
+		s.RequireLossReported(sim.FirstKey)
+		_, found, err := s.Store.Get(s.Control.NewTimeoutContext(sim.FailoverTimeout), sim.SecondKey)
+		s.ExpectKnownIssue(err == nil && !found, err)
+		s.RecoverPartitions()
+	})
+}
