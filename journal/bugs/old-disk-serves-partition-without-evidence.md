@@ -17,7 +17,7 @@ Found by a model tester, on real processes, from a simulator failure in the meta
 
 A first version let the marked replica continue after its timeout although the voter was down. That voter's next process then confirmed the count before its own check. Its reply is now dropped instead.
 
-**Cost.** Beside an empty disk, a rollback now stops all partitions of those two nodes, also idle ones that have lost nothing, since nothing can prove that. A recovery beside a marked voter waits up to 5 s for a healthy node that does not answer, and a marked replica up to 10 s for a recovering voter.
+**Cost.** Beside an empty disk, a rollback now stops all partitions of those two nodes, also idle ones that have lost nothing, since nothing can prove that. A recovery beside a marked voter waits up to 5 s for a healthy node that does not answer, and a marked replica up to 10 s for a recovering voter. In the simulator, the first commits after a restart with one intact, empty or old disk come within 3 ms of their former time (means of 20 seeds, with one to three nodes restarting). An empty replica beside one restarted voter is healthy after 521 ms instead of 430.
 
 **Still open.** `TestKnownIssueTwoOldDisksServeBeforeEvidenceOfOtherPartition` shows the first case, and the others are from reading. Another partition's evidence does not count, or may come too late:
 

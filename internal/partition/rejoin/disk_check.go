@@ -33,6 +33,8 @@ type DiskCheck struct {
 	awaitedCounts map[uint64]int
 	// hasRollback is set from the first evidence, and isMarking until markReplicas has called done.
 	hasRollback, isMarking bool
+	// callbacks run once, when a node has answered all replicas.
+	callbacks []func()
 }
 
 // NewDiskCheck returns a DiskCheck without replicas. markReplicas must call ApplyRollback of every Service and
@@ -46,7 +48,18 @@ func (c *DiskCheck) addAwaitedCount(nodeID uint64, delta int) {
 	defer c.mutex.Unlock()
 	if c.awaitedCounts[nodeID] += delta; c.awaitedCounts[nodeID] == 0 {
 		delete(c.awaitedCounts, nodeID)
+		for _, callback := range c.callbacks {
+			callback()
+		}
+		c.callbacks = nil
 	}
+}
+
+// callAfterAnswers runs callback when the next node has answered all replicas. callback must not use c.
+func (c *DiskCheck) callAfterAnswers(callback func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.callbacks = append(c.callbacks, callback)
 }
 
 // isPending reports whether replicas are being marked, or one awaits a node for which isReachable holds.
@@ -91,6 +104,8 @@ type diskCheckState struct {
 	// isMarkDeferred is set while the other replicas are marked for its evidence. Its own mark is then
 	// in its messages but not in its log, and its recovery does not advance.
 	isMarkDeferred bool
+	// hasCallback is set until the callback of advanceAfterAnswers has run.
+	hasCallback bool
 	// countedNonces holds, by node ID, the nonce of the last recovery that has announced a count while it was unmarked.
 	countedNonces map[uint64]uint64
 	// waitStartTime is when awaitDiskChecks began to wait for the voters' current runs, or 0.
@@ -159,6 +174,21 @@ func (m *Machine) recordPeerCount(nodeID, nonce uint64) {
 	}
 }
 
+// advanceAfterAnswers ends the wait for the node's other replicas before the next tick.
+func (m *Machine) advanceAfterAnswers() {
+	if m.diskCheck.hasCallback {
+		return
+	}
+	m.diskCheck.hasCallback = true
+	m.service.DiskCheck.callAfterAnswers(func() {
+		m.service.Loop.Post(func() {
+			if m.diskCheck.hasCallback = false; !m.isClosed && !m.recovery.hasCount {
+				m.SendProbes()
+			}
+		})
+	})
+}
+
 // awaitDiskChecks requires the replies of the first round. It reports whether the recovery must still wait,
 // and which voters must be asked again. Voters without a marked one do not wait.
 func (m *Machine) awaitDiskChecks() (voterIDs []uint64, isWaiting bool) {
@@ -175,7 +205,10 @@ func (m *Machine) awaitDiskChecks() (voterIDs []uint64, isWaiting bool) {
 		isReachable := func(id uint64) bool {
 			return logs[id] != nil || m.service.GetView()[id].IsHealthy() || m.recovery.tickCount < omitUnhealthyTickCount
 		}
-		return nil, waitDuration < ownCheckTimeout && m.service.DiskCheck.isPending(isReachable)
+		if isWaiting = waitDuration < ownCheckTimeout && m.service.DiskCheck.isPending(isReachable); isWaiting {
+			m.advanceAfterAnswers()
+		}
+		return nil, isWaiting
 	}
 	for _, id := range newest.Voters {
 		log := logs[id]
