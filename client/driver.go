@@ -106,6 +106,7 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 	for !batch.IsEmpty() && t.outcome == nil {
 		call, err := batch.Wait(ctx)
 		if err != nil {
+			t.client.window.RecordAbandonment()
 			return t.convertRouterError(err)
 		}
 		if err := t.handleCall(ctx, batch, call.Owner.(*participant)); err != nil {

@@ -12,6 +12,8 @@ const (
 	minProbeInterval, idleProbeInterval = 10 * time.Millisecond, maxDelay
 	// maxProbeDuration is the silence after which the limit is removed.
 	maxProbeDuration = 10 * time.Second
+	// baseLifetime is how long the base round trip lasts without a prompt response or a probe. A longer path replaces it before its pathVariation expires.
+	baseLifetime = variationLifetime / 2
 )
 
 // delayMonitor holds what the responses tell the task that probes. Its fields are hints, and need not change together.
@@ -20,13 +22,17 @@ type delayMonitor struct {
 	baseRoundTrip atomic.Int64
 	nearestID     atomic.Uint64
 	slowScore     atomic.Int64
+	// minSlowRoundTrip is the shortest of the consecutive slow responses, or 0 after a prompt one.
+	minSlowRoundTrip atomic.Int64
+	// baseExpiryTime is baseLifetime after the first of those responses, or after the latest probe.
+	baseExpiryTime atomic.Int64
 	// slowPartitionID is the partition of a recent slow response.
 	slowPartitionID atomic.Uint64
 	isProbing       atomic.Bool
 	// linkRoundTrip is that of the latest probe, or of any shorter response since.
 	linkRoundTrip atomic.Int64
-	// completedCount is the number of exchanges that have completed since the latest probe was sent.
-	completedCount atomic.Int64
+	// completedCount and abandonedCount are the numbers of exchanges that have ended with and without their responses since the latest probe was sent.
+	completedCount, abandonedCount atomic.Int64
 	// variation belongs to the task that probes.
 	variation pathVariation
 }
@@ -54,11 +60,32 @@ func (w *Window) RecordResponse(nodeID, partitionID uint64, roundTrip time.Durat
 		if score := w.slowScore.Load(); score > 0 {
 			w.slowScore.Store(max(min(score, minSlowScore)-promptWeight, 0))
 		}
+		if w.minSlowRoundTrip.Load() != 0 {
+			w.minSlowRoundTrip.Store(0)
+		}
 		return
 	}
+	w.raiseExpiredBase(nodeID, roundTrip)
 	w.slowPartitionID.Store(partitionID)
 	if w.slowScore.Add(1) >= minSlowScore && w.exchangeCount.Load() > minLimit && !w.isProbing.Load() && w.isProbing.CompareAndSwap(false, true) {
 		w.platform.Go(w.runProbes)
+	}
+}
+
+// raiseExpiredBase takes a slow response. Without a probe for baseLifetime, the client has had too few
+// exchanges for a queue of its own, so the shortest of the slow responses is the round trip of a longer path.
+func (w *Window) raiseExpiredBase(nodeID uint64, roundTrip time.Duration) {
+	now, minRoundTrip := w.platform.GetMonotonicTime(), time.Duration(w.minSlowRoundTrip.Load())
+	switch {
+	case minRoundTrip == 0:
+		w.baseExpiryTime.Store(int64(now + baseLifetime))
+		w.minSlowRoundTrip.Store(int64(roundTrip))
+	case !w.isProbing.Load() && now >= time.Duration(w.baseExpiryTime.Load()):
+		w.setBaseRoundTrip(nodeID, min(minRoundTrip, roundTrip))
+		w.minSlowRoundTrip.Store(0)
+		w.slowScore.Store(0)
+	case roundTrip < minRoundTrip:
+		w.minSlowRoundTrip.Store(int64(roundTrip))
 	}
 }
 
@@ -69,7 +96,14 @@ func (w *Window) RecordCompletion() {
 	}
 }
 
-// runProbes adjusts the limit until there is neither a queue nor a waiting call.
+// RecordAbandonment takes an exchange whose caller has stopped waiting for its responses, usually at its deadline.
+func (w *Window) RecordAbandonment() {
+	if w.isProbing.Load() {
+		w.abandonedCount.Add(1)
+	}
+}
+
+// runProbes adjusts the limit until there is no queue, no tolerated delay and no waiting call.
 func (w *Window) runProbes() {
 	for control := (limitController{limit: noLimit}); ; {
 		result, isAnswered := w.probeNodes()
@@ -77,16 +111,23 @@ func (w *Window) runProbes() {
 			break
 		}
 		w.linkRoundTrip.Store(int64(result.roundTrip))
+		w.variation.expireIfHarmful(w.completedCount.Load(), w.abandonedCount.Load(), w.platform.GetMonotonicTime())
 		w.setBaseRoundTrip(result.nodeID, control.recordProbe(result, w.getBaseRoundTrip(), w.queue.length.Load() > 0, &w.variation, w.platform.GetMonotonicTime()))
-		if control == (limitController{limit: noLimit}) {
+		w.setLimit(control.limit)
+		if control != (limitController{limit: noLimit}) {
+			w.waitForLimit(result.roundTrip)
+			continue
+		}
+		// A tolerated delay can grow beyond the deadlines, and then no response would start the next probe.
+		isTolerated := result.roundTrip-w.getBaseRoundTrip() > maxDelay && w.exchangeCount.Load() > minLimit
+		if !isTolerated || w.platform.Sleep(w.background, idleProbeInterval) != nil {
 			break
 		}
-		w.setLimit(control.limit)
-		w.waitForLimit(result.roundTrip)
 	}
 	w.setLimit(noLimit)
 	_ = w.platform.Sleep(w.background, idleProbeInterval) // The task ends either way.
 	w.slowScore.Store(0)
+	w.baseExpiryTime.Store(int64(w.platform.GetMonotonicTime() + baseLifetime))
 	w.isProbing.Store(false)
 }
 
@@ -105,6 +146,7 @@ func (w *Window) probeNodes() (result probeResult, isAnswered bool) {
 	defer mailbox.Close()
 	startCount := w.exchangeCount.Load()
 	w.completedCount.Store(0)
+	w.abandonedCount.Store(0)
 	nearestID, partitionID := w.nearestID.Load(), w.slowPartitionID.Load()
 	startTime := w.platform.GetMonotonicTime()
 	dueTime, spreadTime := startTime+max(w.getBaseRoundTrip(), w.variation.getRoundTrip(startTime)), time.Duration(0)

@@ -14,6 +14,9 @@
 // Otherwise the reduction is undone, and a round trip of at least 1 s is tolerated while the delay recurs and no
 // call waits. Shorter delays raise the limit, and remove it once no call waits.
 //
+// Neither the base nor a tolerated delay is permanent. After 5 s with only slow responses and no probe, the shortest of
+// them is the base. From 10 s after a delay was tolerated, the halving is repeated if over a fifth of the exchanges time out.
+//
 // # The queue
 //
 // The queue is first in, first out, until its oldest call is stale. The newest then goes first. A call is

@@ -34,7 +34,7 @@ type limitController struct {
 }
 
 // pathVariation is a round trip that the path can reach without a queue of the client.
-type pathVariation struct{ roundTrip, expiryTime time.Duration }
+type pathVariation struct{ roundTrip, startTime, expiryTime time.Duration }
 
 // recordProbe updates limit and variation, and returns the new base round trip.
 func (c *limitController) recordProbe(result probeResult, base time.Duration, hasWaiters bool, variation *pathVariation, now time.Duration) time.Duration {
@@ -53,7 +53,7 @@ func (c *limitController) recordProbe(result probeResult, base time.Duration, ha
 		// The first probe after a reduction still meets the requests of earlier transactions.
 		c.isRepeated, c.reducedDelay = true, max(c.reducedDelay, delay)
 	default:
-		*c, *variation = limitController{limit: noLimit}, pathVariation{max(result.roundTrip*3/2, minToleratedRoundTrip), now + variationLifetime}
+		*c, *variation = limitController{limit: noLimit}, pathVariation{max(result.roundTrip*3/2, minToleratedRoundTrip), now, now + variationLifetime}
 	}
 	return min(base, result.roundTrip)
 }
@@ -68,6 +68,14 @@ func raiseLimit(limit int64, queueDelay time.Duration, hasWaiters bool) int64 {
 		return limit + limit/8
 	}
 	return limit
+}
+
+// expireIfHarmful makes the next slow probe halve the exchanges again if over a fifth of them were abandoned, since the client's own
+// queue may have replaced the tolerated delay. It does nothing for variationLifetime after startTime, since a halving itself causes timeouts.
+func (v *pathVariation) expireIfHarmful(completedCount, abandonedCount int64, now time.Duration) {
+	if abandonedCount >= minLimit && 4*abandonedCount > completedCount && now >= v.startTime+variationLifetime {
+		*v = pathVariation{}
+	}
 }
 
 func (v *pathVariation) getRoundTrip(now time.Duration) time.Duration {

@@ -139,3 +139,49 @@ func TestUploadOfAnotherProcessRefusesNoPayment(t *testing.T) {
 		})
 	}
 }
+
+func TestLongerRoundTripOfClientLimitsNoLaterBurst(t *testing.T) {
+	t.Parallel()
+	const burstRate, burstDuration, pauseDuration, latency, timeout = 150, 2 * time.Second, 13 * time.Second, 150 * time.Millisecond, 500 * time.Millisecond
+	for _, pauseRate := range []float64{0, 10} {
+		runOverloadScript(t, paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
+			link := s.addClientLink(1 << 30)
+			s.offerLoad(burstRate, time.Second, timeout)
+			link.latency = latency
+			s.offerLoad(burstRate, burstDuration, timeout)
+			s.waitForPayments()
+			startTime := s.Now
+			for range 2 {
+				if pauseRate == 0 {
+					s.SleepFor(pauseDuration)
+				} else {
+					s.offerLoad(pauseRate, pauseDuration, timeout)
+				}
+				s.offerLoad(burstRate, burstDuration, timeout)
+			}
+			t.Logf("the slowest payment took %v", s.measureMaxLatency(startTime))
+			s.requireCommits(startTime, 2*latency)
+		})
+	}
+}
+
+// The client attributes a temporary delay to its path, and its own queue then replaces that delay. That queue grows
+// beyond timeout, so that no response arrives in time.
+func TestSaturatedClientLinkIsLimitedAgainAfterTemporaryDelay(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, latency, timeout, recoveryDuration, seedCount = 50_000, 150 * time.Millisecond, 500 * time.Millisecond, 18 * time.Second, 2
+	for seed := range uint64(seedCount) {
+		runOverloadSeed(t, *sim.FirstSeed+seed, sim.NewScriptConfig(), paymentKind{isOneShot: true}, 1, func(s *overloadScript) {
+			link := s.addClientLink(bytesPerSecond)
+			rate, usualLatency := 1.4*s.measureCapacity(), link.latency
+			link.latency, link.bytesPerSecond = latency, 100*bytesPerSecond
+			s.offerLoad(rate, 3*time.Second, timeout)
+			link.latency, link.bytesPerSecond = usualLatency, bytesPerSecond
+			s.offerLoad(rate, recoveryDuration, timeout)
+			s.samples = nil
+			s.offerLoad(rate, 5*time.Second, timeout)
+			s.waitForPayments()
+			s.requireOnlyRefusals()
+		})
+	}
+}
