@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
-// clientLink queues the packets that the first client sends.
+// clientLink queues the packets of one or more clients.
 type clientLink struct {
 	bytesPerSecond               time.Duration
 	latency                      time.Duration
@@ -17,10 +18,14 @@ type clientLink struct {
 }
 
 func (s *overloadScript) addClientLink(bytesPerSecond time.Duration) *clientLink {
+	return s.addSharedLink(bytesPerSecond, s.clientHosts[:1])
+}
+
+func (s *overloadScript) addSharedLink(bytesPerSecond time.Duration, senders []*sim.Host) *clientLink {
 	link := &clientLink{bytesPerSecond: bytesPerSecond, latency: s.Network.Latency}
 	s.setSlowdown(1)
 	s.Network.AddFilter(false, func(p *sim.Packet) bool {
-		if p.From != s.clientHosts[0].ID {
+		if !slices.ContainsFunc(senders, func(h *sim.Host) bool { return h.ID == p.From }) {
 			return false
 		}
 		link.queueEndTime = max(link.queueEndTime, s.Now) + time.Duration(proto.Size(p.Message))*time.Second/link.bytesPerSecond
