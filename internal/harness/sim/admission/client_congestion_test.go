@@ -1,12 +1,14 @@
 package admission
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
 
@@ -189,4 +191,28 @@ func TestSaturatedClientLinkIsLimitedAgainAfterTemporaryDelay(t *testing.T) {
 			s.requireOnlyRefusals()
 		})
 	}
+}
+
+// One client's halving does not shorten the queue of the others, so each tolerates it.
+func TestKnownIssueClientsOnOneSaturatedLinkLeaveOutcomesUnknown(t *testing.T) {
+	t.Parallel()
+	const clientCount, bytesPerSecond, timeout, settleDuration = 3, 50_000, 500 * time.Millisecond, 15 * time.Second
+	sim.SearchSeedsForKnownIssue(t, 10, func(seed uint64) (isShown bool, actual any) {
+		runOverloadSeed(t, seed, sim.NewScriptConfig(), paymentKind{isOneShot: true}, clientCount, func(s *overloadScript) {
+			s.addSharedLink(bytesPerSecond, s.clientHosts)
+			rate := 1.4 * s.measureCapacity()
+			s.offerLoad(rate, settleDuration, timeout)
+			s.samples = nil
+			s.offerLoad(rate, 5*time.Second, timeout)
+			s.waitForPayments()
+			unknownCount := 0
+			for _, sample := range s.samples {
+				if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](sample.err); isUnknown {
+					unknownCount++
+				}
+			}
+			isShown, actual = 10*unknownCount > len(s.samples), unknownCount
+		})
+		return isShown, actual
+	})
 }
