@@ -1,7 +1,8 @@
 // Package snapshot serves reads of past versions: the pins that retain them, and the reads themselves.
 //
 // Rows are updated in place. A snapshot first pins its partitions through their logs, and while a pin
-// exists each write also saves an undo record; see storage.History. A partition has at most MaxPinCount pins.
+// exists each write also saves an undo record; see storage.History. A partition has at most MaxPinCount pins,
+// and a reserve for the certificates that have few.
 //
 // # Opening
 //

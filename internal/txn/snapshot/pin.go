@@ -12,9 +12,6 @@ import (
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
-// MaxPinCount bounds the pins of a partition, which are part of its state record.
-const MaxPinCount = 1024
-
 // handlePin waits for the prepared writers of the snapshot's range, because one of them may
 // be acknowledged already, with a timestamp from a participant whose clock is ahead.
 func (s *Service) handlePin(call service.Call, pin *api.Pin) {
@@ -30,12 +27,14 @@ func (s *Service) handlePin(call service.Call, pin *api.Pin) {
 	if isNew && s.Prepared.MayBeBlocked() && s.refuseIfAnyBlocked(call, s.leader.Partition.ListPreparedWriters(storage.NewRangeScope(call.GetRequest().PinRange, s.leader.Partition.State.Clock))) {
 		return
 	}
-	if isNew && len(s.leader.Partition.State.Pins)+s.pendingPinCount >= MaxPinCount {
+	certificateID := getCertificateID(call)
+	if isNew && !s.mayAddPin(certificateID) {
 		response := s.leader.NewShedResponse(fmt.Sprintf("partition %d has reached its limit of %d open snapshots", s.leader.PartitionID, MaxPinCount), service.MinRetryDelay)
 		response.Error.LimitReached = true
 		call.Respond(response)
 		return
 	}
+	s.recordPinOwner(pin.SnapshotId, certificateID)
 	s.pendingPinCount++
 	s.pendingPinIDs = append(s.pendingPinIDs, pin.SnapshotId)
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_Pin{Pin: pin}}, func(storage.Effects) {

@@ -61,6 +61,8 @@ type Service struct {
 	pendingPinCount int
 	// pendingPinIDs are the snapshots of those that are not named, in the order of the log.
 	pendingPinIDs []uint64
+	// certificateIDsByPin has the owners of the pins that this leader has created or renewed, and of some ended ones.
+	certificateIDsByPin map[uint64]string
 	// pendingFenceIDs are the snapshots of the unapplied fenced unpins, in the order of the log.
 	pendingFenceIDs []uint64
 	// pinDropTime is when the current shortage of disk space begins to end named pins, or 0.
