@@ -20,8 +20,8 @@
 // # The queue
 //
 // The queue is first in, first out. A call that has waited for 500 ms becomes stale, and then gets
-// only a loop's spare capacity, or any room that a response reports after over 250 ms. Once a fresh
-// call has been left unserved, the newest fresh call goes first. A burst thus completes behind the
+// only a loop's spare capacity, and one follows each response that reports room after over 250 ms.
+// Once a fresh call has been left unserved, the newest fresh call goes first. A burst thus completes behind the
 // current load. While a loop reports a lasting overload, the client refuses the calls that have waited
 // for 250 ms, and new ones beyond a short queue, which has one call if many clients wait. Waiting calls
 // follow a change of leader, also for a partition whose permit they hold.

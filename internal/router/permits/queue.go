@@ -203,7 +203,8 @@ func (l *remoteLoop) observeCompletion(permit api.Permit, response *api.Response
 		l.excess.recordGrants(count, l.table.platform.GetMonotonicTime())
 		l.fresh.distributePermits(int64(count), api.Permit_PERMIT_ASSUMED)
 	case count > 1 && l.stale.count.Load() > 0 && roundTrip > minStaleRoundTrip:
-		l.stale.distributePermits(int64(count-1), api.Permit_PERMIT_ASSUMED)
+		// The room is a round trip old, so only grants raise the rate of stale calls.
+		l.stale.distributePermits(1, api.Permit_PERMIT_ASSUMED)
 	}
 }
 
