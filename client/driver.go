@@ -240,7 +240,7 @@ func (t *Txn) newHeader(p *participant) *api.TransactionHeader {
 		SessionNumber:   t.sessionNumber,
 		Started:         t.isStarted,
 		AgeUs:           ageUs,
-		LinkRoundTripMs: uint32(t.client.window.GetLinkRoundTrip().Milliseconds()),
+		LinkRoundTripMs: uint32(t.client.window.GetLinkRoundTrip(now).Milliseconds()),
 		Rebuild:         p.epoch == 0 && p.rebuildCount > 0,
 		RerunTimeoutMs:  t.getRerunTimeoutMs(now),
 		ScheduledRerun:  t.isScheduledRerun,

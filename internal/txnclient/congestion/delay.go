@@ -14,6 +14,8 @@ const (
 	maxProbeDuration = 10 * time.Second
 	// baseLifetime is how long the base round trip lasts without a prompt response or a probe. A longer path replaces it before its pathVariation expires.
 	baseLifetime = variationLifetime / 2
+	// linkRoundTripLifetime is how long the link's round trip lasts after the next response that could confirm it is due.
+	linkRoundTripLifetime = 2 * time.Second
 )
 
 // delayMonitor holds what the responses tell the task that probes. Its fields are hints, and need not change together.
@@ -31,6 +33,8 @@ type delayMonitor struct {
 	isProbing       atomic.Bool
 	// linkRoundTrip is that of the latest probe, or of any shorter response since.
 	linkRoundTrip atomic.Int64
+	// linkConfirmationTime is that of the latest probe or slow response before linkRoundTrip expired.
+	linkConfirmationTime atomic.Int64
 	// completedCount and abandonedCount are the numbers of exchanges that have ended with and without their responses since the latest probe was sent.
 	completedCount, abandonedCount atomic.Int64
 	// variation belongs to the task that probes.
@@ -44,12 +48,19 @@ func (m *delayMonitor) setBaseRoundTrip(nodeID uint64, roundTrip time.Duration) 
 	m.nearestID.Store(nodeID)
 }
 
-// GetLinkRoundTrip returns how long a request takes that waits for nothing in a node. It is 0 until most responses have been slow.
-func (m *delayMonitor) GetLinkRoundTrip() time.Duration { return time.Duration(m.linkRoundTrip.Load()) }
+// GetLinkRoundTrip returns how long a request takes that waits for nothing in a node. It is 0 until most responses
+// have been slow, and again if no probe or slow response has confirmed it shortly before the monotonic time now.
+func (m *delayMonitor) GetLinkRoundTrip(now time.Duration) time.Duration {
+	roundTrip := time.Duration(m.linkRoundTrip.Load())
+	if roundTrip == 0 || !m.isProbing.Load() && now >= time.Duration(m.linkConfirmationTime.Load())+roundTrip+linkRoundTripLifetime {
+		return 0
+	}
+	return roundTrip
+}
 
 // RecordResponse takes the round trip of a request that had one copy. A prompt response usually writes nothing.
 func (w *Window) RecordResponse(nodeID, partitionID uint64, roundTrip time.Duration) {
-	if roundTrip < w.GetLinkRoundTrip() {
+	if int64(roundTrip) < w.linkRoundTrip.Load() {
 		w.linkRoundTrip.Store(int64(roundTrip))
 	}
 	delay := roundTrip - w.getBaseRoundTrip()
@@ -65,7 +76,14 @@ func (w *Window) RecordResponse(nodeID, partitionID uint64, roundTrip time.Durat
 		}
 		return
 	}
-	w.raiseExpiredBase(nodeID, roundTrip)
+	now := w.platform.GetMonotonicTime()
+	if w.GetLinkRoundTrip(now) != 0 {
+		w.linkConfirmationTime.Store(int64(now))
+	} else {
+		// The response may have waited for a lock, so only a probe sets an expired round trip again.
+		w.linkRoundTrip.Store(0)
+	}
+	w.raiseExpiredBase(nodeID, roundTrip, now)
 	w.slowPartitionID.Store(partitionID)
 	if w.slowScore.Add(1) >= minSlowScore && w.exchangeCount.Load() > minLimit && !w.isProbing.Load() && w.isProbing.CompareAndSwap(false, true) {
 		w.platform.Go(w.runProbes)
@@ -74,8 +92,8 @@ func (w *Window) RecordResponse(nodeID, partitionID uint64, roundTrip time.Durat
 
 // raiseExpiredBase takes a slow response. Without a probe for baseLifetime, the client has had too few
 // exchanges for a queue of its own, so the shortest of the slow responses is the round trip of a longer path.
-func (w *Window) raiseExpiredBase(nodeID uint64, roundTrip time.Duration) {
-	now, minRoundTrip := w.platform.GetMonotonicTime(), time.Duration(w.minSlowRoundTrip.Load())
+func (w *Window) raiseExpiredBase(nodeID uint64, roundTrip, now time.Duration) {
+	minRoundTrip := time.Duration(w.minSlowRoundTrip.Load())
 	switch {
 	case minRoundTrip == 0:
 		w.baseExpiryTime.Store(int64(now + baseLifetime))
@@ -110,9 +128,11 @@ func (w *Window) runProbes() {
 		if !isAnswered {
 			break
 		}
+		now := w.platform.GetMonotonicTime()
+		w.linkConfirmationTime.Store(int64(now))
 		w.linkRoundTrip.Store(int64(result.roundTrip))
-		w.variation.expireIfHarmful(w.completedCount.Load(), w.abandonedCount.Load(), w.platform.GetMonotonicTime())
-		w.setBaseRoundTrip(result.nodeID, control.recordProbe(result, w.getBaseRoundTrip(), w.queue.length.Load() > 0, &w.variation, w.platform.GetMonotonicTime()))
+		w.variation.expireIfHarmful(w.completedCount.Load(), w.abandonedCount.Load(), now)
+		w.setBaseRoundTrip(result.nodeID, control.recordProbe(result, w.getBaseRoundTrip(), w.queue.length.Load() > 0, &w.variation, now))
 		w.setLimit(control.limit)
 		if control != (limitController{limit: noLimit}) {
 			w.waitForLimit(result.roundTrip)

@@ -259,3 +259,36 @@ func TestSlowClientWithOneTransactionOnNodeYields(t *testing.T) {
 		slow.requireCommits(0)
 	})
 }
+
+func TestClientThatWasSlowBeforeIdlePeriodKeepsItsLocks(t *testing.T) {
+	t.Parallel()
+	const roundTrip, loadDuration, idleDuration, pause = 600 * time.Millisecond, 6 * time.Second, 4 * time.Second, 50 * time.Millisecond
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		recovered, younger := newRemoteStream(s, 1), newRemoteStream(s, 1)
+		for startTime := s.Now; s.Now < startTime+loadDuration; s.SleepFor(25 * time.Millisecond) {
+			if s.Now >= startTime+time.Second {
+				setRoundTrip(s, recovered.host.ID, roundTrip)
+			}
+			put := client.Put(fmt.Appendf(nil, "x%d", s.Now), nil)
+			recovered.tasks = append(recovered.tasks, recovered.host.StartTask(func() error { return recovered.store.Apply(recovered.host.Ctx, put) }))
+		}
+		for _, task := range recovered.tasks {
+			s.RequireSuccess("put a key", s.WaitForTask("a put", task))
+		}
+		s.SleepFor(2 * roundTrip)
+		setRoundTrip(s, recovered.host.ID, 0)
+		s.SleepFor(idleDuration)
+		oldest, ctx := recovered.store.Begin(), recovered.host.Ctx
+		s.RequireSuccess("lock the key", s.WaitForTask("the lock", recovered.host.StartTask(func() error {
+			_, _, err := oldest.GetForUpdate(ctx, []byte("b0"))
+			return err
+		})))
+		s.SleepFor(pause)
+		put := younger.host.StartTask(func() error { return younger.store.Put(younger.host.Ctx, []byte("b0"), nil) })
+		s.SleepFor(pause)
+		s.RequireSuccess("commit the oldest transaction", s.WaitForTask("the commit", recovered.host.StartTask(func() error {
+			return oldest.Commit(ctx, client.Put([]byte("b0"), nil))
+		})))
+		s.RequireSuccess("put the key", s.WaitForTask("the younger put", put))
+	})
+}
