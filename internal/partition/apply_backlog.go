@@ -121,6 +121,10 @@ func (r *replica) canTakeApplyStep() bool {
 // scheduleApplyStep runs at the end of each turn.
 func (w *worker) scheduleApplyStep() {
 	backlogs := &w.backlogs
+	if len(backlogs.replicas) > 0 {
+		// The leaders that this loop takes over next bring the calls that have waited for its catch-up.
+		w.permits.RecordStall(w.loop.Now())
+	}
 	if backlogs.isStepScheduled || !slices.ContainsFunc(backlogs.replicas, (*replica).canTakeApplyStep) {
 		return
 	}

@@ -40,7 +40,7 @@ gave both builds similar latencies with 1, 100 and 300 clients, and refusals in 
 **What did not help.** Skipping rounds only while the loop's queue is delayed, since the first sweep precedes that. Giving fresh calls one turn in 16 instead of 4 gained 0.4 s.
 The same precedence after each split or transfer of a hot range left its slowest payment at 12 s: that backlog is from an excess, and the load stays near the capacity.
 
-**Cost.** In the order of arrival, more payments take over a second: about 800 instead of 500 to 900. A burst that begins within a second of a switch delays the calls after it. If a client's outcome is lost or the client
+**Cost.** In the order of arrival, more payments take over a second: about 800 instead of 500 to 900. A burst near a pause also got precedence, [until that was bounded](burst-before-pause-refuses-steady-payments.md). If a client's outcome is lost or the client
 crashes, a prepared transaction that nothing awaits ends up to 1.5 s later, and holds back feeds for that long.
 
 **Test.** `TestBacklogOfCrashDuringCatchUpKeepsItsOrder`.

@@ -13,8 +13,10 @@ const (
 	maxShortBacklog = time.Second
 	// maxAccumulationTime bounds the part of a backlog's life in which stalls explain its growth.
 	maxAccumulationTime = 5 * time.Second
-	// minLongBacklogDuration is how long a backlog exceeds that before it is long. It lets the
-	// rate of permits recover from a pause.
+	// peakRateDecayTime keeps most of the rate that preceded a stall of maxAccumulationTime.
+	peakRateDecayTime = 2 * maxAccumulationTime
+	// minLongBacklogDuration is how long a backlog exceeds maxShortBacklog before it is long.
+	// It lets the rate of permits recover from a pause.
 	minLongBacklogDuration = 2 * maxGrantInterval
 	// freshTurnInterval leaves fresh calls one in that many turns, so that a connection which
 	// keeps asking for stale permits cannot exclude them.
@@ -29,20 +31,22 @@ const (
 // permitBacklog tracks the size and the origin of the calls that wait in the clients.
 //
 // Near the capacity, little is spare. If the stale calls of a pause got only that, half a second
-// would delay them for many seconds. They therefore go first, unless their number keeps growing.
+// would delay them for many seconds. They therefore go first, unless they are more than the pause explains.
 type permitBacklog struct {
 	// freshCount and staleCount sum the latest counts of the connections with a queued request.
 	freshCount, staleCount int
 	// permitRate is the number of permits that are used per second, smoothed like Window.completedCount.
-	// staleRate is that of the grants to stale calls.
-	permitRate, staleRate float64
+	// staleRate is that of the grants to stale calls, and peakRate the highest recent permitRate.
+	permitRate, staleRate, peakRate float64
 	// The backlog had its first stale call at startTime, and its latest at staleTime.
 	startTime, staleTime time.Duration
 	// A backlog that starts before stallDeadline follows a stall or a failover. pauseDeadline
 	// also covers planned switches.
 	stallDeadline, pauseDeadline time.Duration
-	// pauseCount is the highest staleCount in the backlog's first second, or just after a stall. The
-	// first second covers the calls that have followed a leader from another loop.
+	// stallStartTime is the start of the latest series of stalls that are at most maxStaleInterval apart.
+	stallStartTime time.Duration
+	// pauseCount is the highest staleCount in the backlog's first second, or just after a stall, up to
+	// getStallCallCount. Further calls are those of a burst or an overload.
 	pauseCount int
 	// shortTime is when the backlog was last short, or the loop stalled. isLong is
 	// set from minLongBacklogDuration after that, until the backlog ends.
@@ -68,6 +72,25 @@ func (b *permitBacklog) recordPause(now time.Duration, isStall bool) {
 	}
 }
 
+// recordStall takes the end of a stall or a failover that began at startTime.
+func (b *permitBacklog) recordStall(startTime, now time.Duration) {
+	if startTime > b.stallDeadline {
+		b.stallStartTime = startTime
+	}
+	b.stallStartTime = min(b.stallStartTime, startTime)
+	b.recordPause(now, true)
+}
+
+// getStallCallCount returns the number of calls that arrive at peakRate during the stalls of this backlog.
+// It is 0 for stalls of up to maxShortBacklog, whose calls are within that work anyway.
+func (b *permitBacklog) getStallCallCount() int {
+	duration := min(b.stallDeadline-maxStaleInterval-b.stallStartTime, maxAccumulationTime)
+	if !b.followsStall() || duration <= maxShortBacklog {
+		return 0
+	}
+	return int(b.peakRate * duration.Seconds())
+}
+
 func (b *permitBacklog) recordTurn(now time.Duration, isStalled, hasStaleCalls bool) {
 	if now-b.staleTime > maxStaleInterval {
 		b.startTime, b.shortTime, b.isLong, b.pauseCount = now, now, false, 0
@@ -75,8 +98,9 @@ func (b *permitBacklog) recordTurn(now time.Duration, isStalled, hasStaleCalls b
 	if hasStaleCalls {
 		b.staleTime = now
 	}
+	b.peakRate = max(b.peakRate, b.permitRate)
 	if now < max(b.startTime+maxStaleInterval, min(b.stallDeadline, b.startTime+maxAccumulationTime)) {
-		b.pauseCount = max(b.pauseCount, b.staleCount)
+		b.pauseCount = max(b.pauseCount, min(b.staleCount, b.getStallCallCount()))
 	}
 	if isStalled || b.isShort() {
 		b.shortTime = now

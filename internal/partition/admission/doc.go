@@ -55,12 +55,14 @@
 // have left no room for stale ones for 1.5 s, the loop reports a lasting overload, and the client
 // refuses calls. Waiting calls follow a change of leader, also for a partition whose permit they hold.
 //
-// A stall is a failover, a change in a voter's health, or a proposal that took 250 ms. It does not
-// count as overload, and a backlog that begins within a second of a pause has its own rules:
+// A stall is a failover, a change in a voter's health, a proposal that took 250 ms, or a catch-up of
+// this loop for which a quorum waits. It does not count as overload, and a backlog that begins within
+// a second of a pause has its own rules:
 //
 //   - After a switch or a stall, stale calls go first in three of four turns, so the order stays
-//     close to that of arrival. That ends if they grow by a further 1 s of work. After a stall, they then get the
-//     window up to three quarters of its minimum below its size.
+//     close to that of arrival. That covers 1 s of work, plus, for a longer stall, the calls that arrive
+//     during it at the loop's highest recent rate, so a large burst gets no precedence. After a stall, more
+//     stale calls get the window up to three quarters of its minimum below its size.
 //   - After a stall, the overload is lasting only after 15 s at 1.25 times the capacity or more, and
 //     later in proportion to a smaller excess.
 //

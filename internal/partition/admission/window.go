@@ -239,12 +239,18 @@ func (w *Window) RecordApply(proposalTime time.Duration) {
 // long queue can cause one by their load alone, which does not count.
 func (w *Window) RecordStall(startTime time.Duration) {
 	if !w.hasLongQueue() || startTime <= w.shortQueueTime {
-		w.backlog.recordPause(w.loop.Now(), true)
+		w.backlog.recordStall(startTime, w.loop.Now())
 	}
 }
 
 // RecordTakeover takes the end of a planned switch or, with isUnplanned, of a failover.
-func (w *Window) RecordTakeover(isUnplanned bool) { w.backlog.recordPause(w.loop.Now(), isUnplanned) }
+func (w *Window) RecordTakeover(isUnplanned bool) {
+	if now := w.loop.Now(); isUnplanned {
+		w.backlog.recordStall(now, now)
+	} else {
+		w.backlog.recordPause(now, false)
+	}
+}
 
 // hasSparseStallBacklog reports whether a stall has left many clients with about one waiting call each.
 // A permit that is taken from one of them passes no load to another, and costs an AcquirePermits later.
@@ -300,6 +306,7 @@ func (w *Window) GrantPermits() {
 	elapsed := float64(now-w.decayTime) / float64(w.getTargetDelay())
 	w.completedCount /= 1 + elapsed/smoothingFactor
 	w.backlog.permitRate /= 1 + elapsed/smoothingFactor
+	w.backlog.peakRate /= 1 + float64(now-w.decayTime)/float64(peakRateDecayTime)
 	w.backlog.staleRate /= 1 + elapsed/smoothingFactor
 	w.grantCount /= 1 + elapsed
 	w.singles.rate /= 1 + elapsed/smoothingFactor
