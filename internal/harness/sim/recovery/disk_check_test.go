@@ -174,3 +174,41 @@ func TestKnownIssueTwoOldDisksServeBeforeEvidenceOfOtherPartition(t *testing.T) 
 		s.RecoverPartitions()
 	})
 }
+
+// Expected to fail: an idle partition must serve again once both original disks are back.
+func TestKnownIssueLateMarkRefutesOriginalDisks(t *testing.T) {
+	t.Parallel()
+	sim.SearchKnownIssue(t, 40, newOldDiskConfig(), func(s *sim.Script) (isShown bool, actual any) {
+		s.MayRepeatTerms = true
+		s.TransferLeader(1, 2)
+		s.SleepFor(time.Second)
+		images := map[uint64]*sim.DiskImage{2: s.CopyDisk(2), 3: s.CopyDisk(3)}
+		s.PutValue(sim.FirstKey, "replicated")
+		s.SleepFor(2 * time.Second)
+		swapDisks := func() {
+			for _, m := range s.Machines[1:] {
+				m.CrashProcess(sim.CrashPowerLoss)
+			}
+			for _, m := range s.Machines[1:] {
+				current := s.CopyDisk(m.ID)
+				m.RestartFrom(images[m.ID])
+				images[m.ID] = current
+			}
+		}
+		s.GetMachine(1).Process.IsPaused = true
+		swapDisks()
+		s.SleepFor(2 * time.Second)
+		for _, m := range s.Machines[1:] {
+			m.Disk.StallEnd = s.Now + 150*time.Millisecond
+		}
+		s.GetMachine(1).Process.ResumeExecution()
+		s.SleepFor(sim.FailoverTimeout)
+		swapDisks()
+		s.RequireValue(s.Store, sim.FirstKey, "replicated")
+		_, _, err := s.Store.Get(s.Control.NewTimeoutContext(4*sim.FailoverTimeout), sim.SecondKey)
+		if err != nil {
+			s.RecoverPartitions()
+		}
+		return err != nil, err
+	})
+}
