@@ -43,5 +43,7 @@ func (l *leader) GetPeerRecovery() service.PeerRecovery {
 	if r.election.GetPreviousLeaderID() != l.worker.nodeID {
 		r.peerRecoveries.LeaderClock = 0
 	}
-	return r.peerRecoveries.PeerRecovery
+	recovery := r.peerRecoveries.PeerRecovery
+	recovery.CommittedClock, l.takeover.committedClock = l.takeover.committedClock, 0
+	return recovery
 }

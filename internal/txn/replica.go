@@ -15,7 +15,7 @@ type Replica interface {
 	service.PartitionCaller
 	service.ClusterView
 	LoadView
-	// GetPeerRecovery returns the zero value if no other replica has restarted during this process.
+	// GetPeerRecovery has the Time 0 if no other replica has restarted during this process.
 	GetPeerRecovery() service.PeerRecovery
 }
 

@@ -23,7 +23,7 @@ func (s *Service) RecordGapAtStart(recovery service.PeerRecovery) {
 	// Without a recovery, its Time is the start of this process.
 	restartTime := s.leader.GetClampedTime() - int64(s.leader.Loop.Now()-recovery.Time)
 	if clock := s.leader.Partition.State.Clock; clock < restartTime+int64(maxClockLead) {
-		s.proposeGap(min(clock, cmp.Or(recovery.LeaderClock, clock)))
+		s.proposeGap(min(clock, cmp.Or(recovery.LeaderClock, clock), cmp.Or(recovery.CommittedClock, clock)))
 	}
 }
 

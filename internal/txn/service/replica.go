@@ -47,6 +47,9 @@ type PeerRecovery struct {
 	// LeaderClock is the applied clock at Time if the local replica was serving and has succeeded itself, or 0.
 	// The entries that it had proposed without a quorum have advanced the clock since.
 	LeaderClock int64
+	// CommittedClock is that of the last entry which the leader knew to be committed at its election, or 0.
+	// A deposed leader may have proposed the later ones after a lost history.
+	CommittedClock int64
 }
 
 // ClusterView is what the node's directory holds, which may be outdated.
