@@ -23,3 +23,5 @@ A follower counts its own catch-up as a stall while the quorum waits for it, sin
 A loop whose part of the burst is within 1 s of work still gives it precedence, as it did before the regression.
 
 **Test.** `TestBurstBeforeShortPauseRefusesNoSteadyPayment`.
+
+The build before the regression refused 0, 0, 0, 0, 383 and 3,644 in later runs, so that remainder is older. With only one node paused, the burst itself lost 12,184 payments in one run, and 13,371 and 13,928 with the earlier build.
