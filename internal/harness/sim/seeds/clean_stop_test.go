@@ -48,7 +48,7 @@ type receiptScript struct {
 var receiptScenarios = []func(receiptScript){
 	receiptScript.crashDuringUpgrade, receiptScript.restartBesideStoppedVoter, receiptScript.rollBackStoppedDisk,
 	receiptScript.rollBackToUnconsumedReceipt, receiptScript.rollBackBesideUnconsumedReceipt, receiptScript.rollBackToConsumedReceipt,
-	receiptScript.rollBackBesideReceipt, receiptScript.commitWhileReceiptIsStored,
+	receiptScript.rollBackBesideReceipt, receiptScript.commitWhileReceiptIsStored, receiptScript.rollBackStoppedDiskWithoutEvidence,
 }
 
 func runReceiptSeed(seed uint64, trace io.Writer) sim.Result {
@@ -141,6 +141,16 @@ func (s receiptScript) rollBackStoppedDisk() {
 	s.Network.RemoveFilter(cut)
 	s.restoreDisk(s.a, image)
 	s.requireNoStaleRead()
+}
+
+// rollBackStoppedDiskWithoutEvidence keeps the other partitions from proving that the disk is old, so that only the receipt can.
+func (s receiptScript) rollBackStoppedDiskWithoutEvidence() {
+	previous := s.a.Process
+	cut := s.DropPeerMessages(func(p *sim.Packet, message *peerpb.PeerMessage) bool {
+		return p.To == s.a.ID && s.a.Process != previous && message.PartitionId > 1
+	})
+	s.rollBackStoppedDisk()
+	s.Network.RemoveFilter(cut)
 }
 
 // rollBackBesideReceipt gives b the disk from before a commit that c lacks.
