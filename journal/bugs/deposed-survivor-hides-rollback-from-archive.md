@@ -11,3 +11,5 @@ Found by a model tester, on real processes, in 7 of 28 attempts.
 **What remains,** by reading: that leader commits the entry, tells a follower so, and fails before its gap reaches any.
 
 **Test.** `TestGapPrecedesEntriesThatSurvivorProposedWithoutQuorum` failed before the fix.
+
+The tester's script could not confirm it. Since [evidence is shared between a node's replicas](old-disk-serves-partition-without-evidence.md), all four of its runs ended in a reported loss before the check.
