@@ -7,6 +7,8 @@ The main job takes about 180 cores for its servers alone, so one machine cannot 
 1. A rehearsal on a twentieth of the machines: does the measurement work there, can four nodes share a machine, and how many payments does one driver's network carry?
 2. On 600 nodes: how far is a payment from the bare round trips and syncs of the same machines, what do the machines do meanwhile, and who is last in each phase?
 3. Do the fixes for lost handoffs, slow clients and slow links remove the failures of [the earlier runs](full-scale.md)?
+4. A second rehearsal on 36 nodes: the admission, the client's congestion limit and the elections have changed since the first table, and have only run on one machine. Do they fail or delay payments on separate, uneven machines?
+5. On 600 nodes, after the last fixes: does any payment fail, is any abort due to a switch, does the feed still lag beside the large commit, and do two saturated drivers still delay the others at twice the load?
 
 ## Method
 
