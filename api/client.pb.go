@@ -442,6 +442,8 @@ type Request struct {
 	IsSingle bool `protobuf:"varint,71,opt,name=is_single,json=isSingle,proto3" json:"is_single,omitempty"`
 	// With Unpin: a Pin of the snapshot may still be in transit, so the partition refuses all later ones.
 	FencesPins bool `protobuf:"varint,801,opt,name=fences_pins,json=fencesPins,proto3" json:"fences_pins,omitempty"`
+	// With Pin: the certificate for which a gateway opens the snapshot. A node replaces the value of any other client.
+	PinOwnerId uint64 `protobuf:"fixed64,830,opt,name=pin_owner_id,json=pinOwnerId,proto3" json:"pin_owner_id,omitempty"`
 	// The request is batch work, which gets a lower share of a busy loop.
 	IsBatch bool `protobuf:"varint,610,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	// With Commit, or a Statement that may follow one: how long ago the transaction's first Commit was
@@ -595,6 +597,13 @@ func (x *Request) GetFencesPins() bool {
 		return x.FencesPins
 	}
 	return false
+}
+
+func (x *Request) GetPinOwnerId() uint64 {
+	if x != nil {
+		return x.PinOwnerId
+	}
+	return 0
 }
 
 func (x *Request) GetIsBatch() bool {
@@ -3356,9 +3365,11 @@ func (x *KeepAlive) GetSpan() *RangeRead {
 // At format version 3, the partition with the end of Request.pin_range answers only after
 // all others are pinned, and its timestamp is the maximum.
 type Pin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotId    uint64                 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	TimeoutMs     uint32                 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId uint64                 `protobuf:"fixed64,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	TimeoutMs  uint32                 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Set by the leader to Request.pin_owner_id. It affects only the limit of pins, and format version 4 ignores it.
+	OwnerId       uint64 `protobuf:"fixed64,3,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3403,6 +3414,13 @@ func (x *Pin) GetSnapshotId() uint64 {
 func (x *Pin) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Pin) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
 	}
 	return 0
 }
@@ -4185,7 +4203,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rarchive.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\x97\x16\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xba\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -4198,7 +4216,9 @@ const file_client_proto_rawDesc = "" +
 	"\x11admission_wait_us\x18F \x01(\x03R\x0fadmissionWaitUs\x12\x1b\n" +
 	"\tis_single\x18G \x01(\bR\bisSingle\x12 \n" +
 	"\vfences_pins\x18\xa1\x06 \x01(\bR\n" +
-	"fencesPins\x12\x1a\n" +
+	"fencesPins\x12!\n" +
+	"\fpin_owner_id\x18\xbe\x06 \x01(\x06R\n" +
+	"pinOwnerId\x12\x1a\n" +
 	"\bis_batch\x18\xe2\x04 \x01(\bR\aisBatch\x12*\n" +
 	"\x11first_copy_age_ms\x18\xbe\x01 \x01(\rR\x0efirstCopyAgeMs\x12D\n" +
 	"\x0facquire_permits\x18= \x01(\v2\x19.handoffdb.AcquirePermitsH\x00R\x0eacquirePermits\x124\n" +
@@ -4449,12 +4469,13 @@ const file_client_proto_rawDesc = "" +
 	"\x0fallows_follower\x18\xa8\x05 \x01(\bR\x0eallowsFollower\"^\n" +
 	"\tKeepAlive\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12(\n" +
-	"\x04span\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x04span\"E\n" +
+	"\x04span\x18\x02 \x01(\v2\x14.handoffdb.RangeReadR\x04span\"`\n" +
 	"\x03Pin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"(\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x19\n" +
+	"\bowner_id\x18\x03 \x01(\x06R\aownerId\"(\n" +
 	"\x05Unpin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x06R\n" +
 	"snapshotId\"\b\n" +

@@ -59,6 +59,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.PinOwnerId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PinOwnerId))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.FencesPins {
 		i--
 		if m.FencesPins {
@@ -3326,6 +3334,12 @@ func (m *Pin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwnerId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OwnerId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
@@ -4064,6 +4078,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.FencesPins {
 		n += 3
+	}
+	if m.PinOwnerId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5425,6 +5442,9 @@ func (m *Pin) SizeVT() (n int) {
 	}
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
+	}
+	if m.OwnerId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7671,6 +7691,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FencesPins = bool(v != 0)
+		case 830:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinOwnerId", wireType)
+			}
+			m.PinOwnerId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PinOwnerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12906,6 +12936,16 @@ func (m *Pin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnerId", wireType)
+			}
+			m.OwnerId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16408,6 +16448,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FencesPins = bool(v != 0)
+		case 830:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinOwnerId", wireType)
+			}
+			m.PinOwnerId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PinOwnerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21593,6 +21643,16 @@ func (m *Pin) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnerId", wireType)
+			}
+			m.OwnerId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

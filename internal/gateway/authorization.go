@@ -29,7 +29,7 @@ func (c Config) authorizeUnaryCall(ctx context.Context, request any, info *grpc.
 	if caller.IsRestricted() {
 		ctx = platform.WithPermissionBoundaries(ctx, caller.Boundaries)
 	}
-	response, err := handler(ctx, request)
+	response, err := handler(platform.WithPinOwnerID(ctx, caller.PinOwnerID), request)
 	if begun, isBegin := response.(*gatewayapi.BeginResponse); isBegin && err == nil && caller.IsRestricted() {
 		var id client.TransactionID
 		id, begun.Token, err = client.Token(begun.Token).AssignOwner(caller.OwnerTag)
@@ -44,27 +44,27 @@ func (c Config) authorizeStream(service any, stream grpc.ServerStream, info *grp
 	if err := authorizeCall(caller.Role, info.FullMethod, nil); err != nil {
 		return c.denyCall(ctx, info.FullMethod, err)
 	}
+	ctx = platform.WithPinOwnerID(ctx, caller.PinOwnerID)
 	if caller.IsRestricted() {
-		ctx = platform.WithPermissionBoundaries(ctx, caller.Boundaries)
-		stream = restrictedStream{stream, context.WithValue(ctx, requestAuthorizerKey{}, func(request any) error {
+		ctx = context.WithValue(platform.WithPermissionBoundaries(ctx, caller.Boundaries), requestAuthorizerKey{}, func(request any) error {
 			if err := authorizeScope(caller, request); err != nil {
-				return c.denyCall(ctx, info.FullMethod, err)
+				return c.denyCall(stream.Context(), info.FullMethod, err)
 			}
 			return nil
-		})}
+		})
 	}
-	return handler(service, stream)
+	return handler(service, authorizedStream{stream, ctx})
 }
 
 type requestAuthorizerKey struct{}
 
-// restrictedStream carries the check of authorizeStreamRequest in its context.
-type restrictedStream struct {
+// authorizedStream carries the caller's pin owner ID and the check of authorizeStreamRequest in its context.
+type authorizedStream struct {
 	grpc.ServerStream
 	ctx context.Context
 }
 
-func (s restrictedStream) Context() context.Context { return s.ctx }
+func (s authorizedStream) Context() context.Context { return s.ctx }
 
 // authorizeStreamRequest must be called by a stream's handler for each request that names keys.
 // An interceptor sees that request only before it is decoded.

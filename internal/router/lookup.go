@@ -122,7 +122,7 @@ func (r *Router) VisitSpans(ctx context.Context, spans []*api.Descriptor, start,
 	for len(spans) > 0 || !batch.IsEmpty() {
 		for ; len(spans) > 0 && len(batch.calls) < maxParallelVisits; spans = spans[1:] {
 			call := &Call{Owner: spans[0], Request: &api.Request{
-				PartitionId: spans[0].Id, RangeGeneration: spans[0].RangeGeneration, Body: request.Body, PinRange: request.PinRange,
+				PartitionId: spans[0].Id, RangeGeneration: spans[0].RangeGeneration, Body: request.Body, PinRange: request.PinRange, PinOwnerId: request.PinOwnerId,
 			}}
 			if callTimeout != 0 {
 				call.Deadline = r.platform.GetMonotonicTime() + callTimeout

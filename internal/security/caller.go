@@ -1,8 +1,10 @@
 package security
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +24,8 @@ type Caller struct {
 	Name, SerialNumber string
 	// OwnerTag is 0 unless the certificate is restricted.
 	OwnerTag api.OwnerTag
+	// PinOwnerID is a hash that identifies the certificate in its snapshots' pins. It is 0 only without TLS.
+	PinOwnerID uint64
 	// Boundaries holds, in ascending order, the keys at which the rights of a restricted certificate change.
 	Boundaries [][]byte
 
@@ -74,7 +78,8 @@ func parseCaller(state *tls.ConnectionState) (*Caller, error) {
 		caller.OwnerTag, caller.readableKeys, caller.writableKeys = api.NewOwnerTag(caller.Name), newKeySet(prefixes.Read), newKeySet(prefixes.Write)
 		caller.Boundaries = listBoundaries(slices.Concat(caller.readableKeys, caller.writableKeys))
 	}
-	caller.Role = role
+	hash := sha256.Sum256(certificate.Raw)
+	caller.Role, caller.PinOwnerID = role, max(binary.BigEndian.Uint64(hash[:]), 1)
 	return caller, nil
 }
 

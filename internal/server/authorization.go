@@ -63,6 +63,9 @@ func (c *clientSession) authorizeRequest(request *api.Request) *api.Response {
 	if header := request.GetStatement().GetHeader(); header != nil && c.caller.IsRestricted() {
 		header.PermissionBoundaries = c.caller.Boundaries
 	}
+	if request.GetPin() != nil && (c.caller.Role != security.RoleNode || request.PinOwnerId == 0) {
+		request.PinOwnerId = c.caller.PinOwnerID
+	}
 	if c.caller.Role.CanAdminister() && isAudited(request) && !c.isRepeatedCatalog(request) {
 		c.LeaveLoop()
 		name, body := getRequestBody(request)

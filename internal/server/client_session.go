@@ -73,15 +73,6 @@ func (s *Server) newClientSession(conn *transport.Conn, limited *connlimit.Conn)
 	}
 }
 
-// GetCertificateID implements env.AuthenticatedSender. All nodes count as one certificate, since one
-// caller can use all their gateways.
-func (c *clientSession) GetCertificateID() string {
-	if c.caller.Role == security.RoleNode {
-		return string(security.RoleNode)
-	}
-	return c.caller.SerialNumber
-}
-
 // serveClient passes requests to the node until the connection ends. hadIdentity is false if
 // the handshake may precede the adoption of an identity by a cluster of format version 1.
 func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadIdentity bool) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/base/platform"
 	"github.com/handoffdb/handoffdb/internal/router"
 )
 
@@ -38,6 +39,7 @@ func (p *Pins) IsAnswered() bool { return p.unansweredCount.Load() == 0 }
 func (p *Pins) sendPins(ctx context.Context, spans []*api.Descriptor, request *api.Request, callTimeout time.Duration, visit func(*router.Call) error) error {
 	p.unansweredCount.Add(1)
 	isAnswered := true
+	request.PinOwnerId = platform.GetPinOwnerID(ctx)
 	err := p.Cluster.Router.VisitSpans(ctx, spans, p.Bounds.Start, p.Bounds.End, request, callTimeout, func(call *router.Call) error {
 		isAnswered = isAnswered && call.Err == nil && !call.MayHaveExecutedOtherCopy()
 		return visit(call)

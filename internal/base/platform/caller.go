@@ -27,3 +27,16 @@ func GetPermissionBoundaries(ctx context.Context) [][]byte {
 	boundaries, _ := ctx.Value(permissionBoundariesKey{}).([][]byte)
 	return boundaries
 }
+
+type pinOwnerKey struct{}
+
+// WithPinOwnerID returns a context whose snapshots and scans have api.Request.PinOwnerId.
+func WithPinOwnerID(ctx context.Context, ownerID uint64) context.Context {
+	return context.WithValue(ctx, pinOwnerKey{}, ownerID)
+}
+
+// GetPinOwnerID returns the argument of WithPinOwnerID, or 0.
+func GetPinOwnerID(ctx context.Context) uint64 {
+	ownerID, _ := ctx.Value(pinOwnerKey{}).(uint64)
+	return ownerID
+}

@@ -17,9 +17,9 @@ func (s *Service) handleSyncSnapshots(call service.Call, catalog *api.SnapshotCa
 	if s.leader.RejectIfInactive(call, s.Cluster, format.NamedSnapshots, "named snapshots") || s.leader.RejectIfSplit(call) {
 		return
 	}
-	s.pendingPinCount++
+	s.pendingCatalogCount++
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_SyncSnapshots{SyncSnapshots: catalog}}, func(storage.Effects) {
-		s.pendingPinCount--
+		s.pendingCatalogCount--
 		call.Respond(&api.Response{SnapshotCatalog: s.leader.Partition.State.NamedPins})
 		s.Cleaner.StartCleanup()
 	})

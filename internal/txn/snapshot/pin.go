@@ -27,19 +27,16 @@ func (s *Service) handlePin(call service.Call, pin *api.Pin) {
 	if isNew && s.Prepared.MayBeBlocked() && s.refuseIfAnyBlocked(call, s.leader.Partition.ListPreparedWriters(storage.NewRangeScope(call.GetRequest().PinRange, s.leader.Partition.State.Clock))) {
 		return
 	}
-	certificateID := getCertificateID(call)
-	if isNew && !s.mayAddPin(certificateID) {
+	pin = &api.Pin{SnapshotId: pin.SnapshotId, TimeoutMs: pin.TimeoutMs, OwnerId: call.GetRequest().PinOwnerId}
+	if isNew && !s.mayAddPin(pin.OwnerId) {
 		response := s.leader.NewShedResponse(fmt.Sprintf("partition %d has reached its limit of %d open snapshots", s.leader.PartitionID, MaxPinCount), service.MinRetryDelay)
 		response.Error.LimitReached = true
 		call.Respond(response)
 		return
 	}
-	s.recordPinOwner(pin.SnapshotId, certificateID)
-	s.pendingPinCount++
-	s.pendingPinIDs = append(s.pendingPinIDs, pin.SnapshotId)
+	s.pendingPins = append(s.pendingPins, pin)
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_Pin{Pin: pin}}, func(storage.Effects) {
-		s.pendingPinCount--
-		s.pendingPinIDs = s.pendingPinIDs[1:]
+		s.pendingPins = s.pendingPins[1:]
 		s.Cleaner.SchedulePinCheck()
 		respond := func() { s.completePin(call) }
 		if !s.waitForWriters(call, storage.NewRangeScope(call.GetRequest().PinRange, s.leader.Partition.State.Clock), respond) {
@@ -89,7 +86,7 @@ func (s *Service) executeUnpin(call service.Call, unpin *api.Unpin, done func())
 	command := &logpb.Command{Body: &logpb.Command_Unpin{Unpin: unpin}}
 	if call.GetRequest().FencesPins && s.Cluster.IsActive(format.PinFences) && !s.isFenced(unpin.SnapshotId) {
 		command.Body, s.pendingFenceIDs = &logpb.Command_FencedUnpin{FencedUnpin: unpin}, append(s.pendingFenceIDs, unpin.SnapshotId)
-	} else if s.leader.Partition.History.GetPin(unpin.SnapshotId) == nil && s.pendingPinCount == 0 && !slices.Contains(s.pendingFenceIDs, unpin.SnapshotId) {
+	} else if s.leader.Partition.History.GetPin(unpin.SnapshotId) == nil && !s.HasPendingPin() && !slices.Contains(s.pendingFenceIDs, unpin.SnapshotId) {
 		s.leader.ConfirmLeadership(func() {
 			call.Respond(&api.Response{})
 			done()

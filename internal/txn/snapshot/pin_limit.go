@@ -1,12 +1,6 @@
 package snapshot
 
-import (
-	"iter"
-	"slices"
-
-	"github.com/handoffdb/handoffdb/internal/base/env"
-	"github.com/handoffdb/handoffdb/internal/txn/service"
-)
+import "slices"
 
 const (
 	// MaxPinCount bounds the pins of a partition, which are part of its state record, except for reservePinCount.
@@ -16,58 +10,27 @@ const (
 	guaranteedPinCount = 16
 )
 
-// getCertificateID returns "" unless call has arrived over a client's TLS connection.
-func getCertificateID(call service.Call) string {
-	if connection, isAuthenticated := call.GetConnection().(env.AuthenticatedSender); isAuthenticated {
-		return connection.GetCertificateID()
-	}
-	return ""
-}
-
-// mayAddPin reports whether the partition has capacity for a new pin of certificateID.
-func (s *Service) mayAddPin(certificateID string) bool {
-	if len(s.leader.Partition.State.Pins)+s.pendingPinCount < MaxPinCount {
+// mayAddPin reports whether the partition has capacity for a new pin of ownerID, which is 0 without TLS.
+func (s *Service) mayAddPin(ownerID uint64) bool {
+	applied := s.leader.Partition.State.Pins
+	if len(applied)+len(s.pendingPins) < MaxPinCount {
 		return true
 	}
-	if certificateID == "" {
-		return false
+	// Distinct snapshots are counted, so that pending renewals use no capacity. A pin keeps its first owner.
+	ownerIDsBySnapshot, ownedCount := make(map[uint64]uint64, len(applied)), 0
+	for _, pin := range slices.Backward(s.pendingPins) {
+		ownerIDsBySnapshot[pin.SnapshotId] = pin.OwnerId
 	}
-	ownedIDs := make(map[uint64]bool)
-	for snapshotID := range s.iteratePinIDs() {
-		if s.certificateIDsByPin[snapshotID] == certificateID {
-			if ownedIDs[snapshotID] = true; len(ownedIDs) == guaranteedPinCount {
-				return false
-			}
+	for _, pin := range applied {
+		ownerIDsBySnapshot[pin.Pin.SnapshotId] = pin.Pin.OwnerId
+	}
+	for _, id := range ownerIDsBySnapshot {
+		if id == ownerID {
+			ownedCount++
 		}
 	}
-	// Distinct IDs are counted, so that pending renewals cannot exhaust the reserve.
-	return len(slices.Compact(slices.Sorted(s.iteratePinIDs()))) < MaxPinCount+reservePinCount
-}
-
-// recordPinOwner attributes a pin to the certificate of its latest request. It drops the entries of ended
-// pins once they are the majority.
-func (s *Service) recordPinOwner(snapshotID uint64, certificateID string) {
-	if certificateID == "" {
-		return
+	if ownerID != 0 && ownedCount < guaranteedPinCount {
+		return len(ownerIDsBySnapshot) < MaxPinCount+reservePinCount
 	}
-	if s.certificateIDsByPin == nil || len(s.certificateIDsByPin) >= 2*(len(s.leader.Partition.State.Pins)+len(s.pendingPinIDs)) {
-		retained := make(map[uint64]string)
-		for id := range s.iteratePinIDs() {
-			retained[id] = s.certificateIDsByPin[id]
-		}
-		s.certificateIDsByPin = retained
-	}
-	s.certificateIDsByPin[snapshotID] = certificateID
-}
-
-// iteratePinIDs yields the snapshot IDs of the applied and the proposed pins, with duplicates.
-func (s *Service) iteratePinIDs() iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for _, pin := range s.leader.Partition.State.Pins {
-			if !yield(pin.Pin.SnapshotId) {
-				return
-			}
-		}
-		slices.Values(s.pendingPinIDs)(yield)
-	}
+	return len(ownerIDsBySnapshot) < MaxPinCount
 }

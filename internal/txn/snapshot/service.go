@@ -57,12 +57,10 @@ type Service struct {
 	Dependencies
 	leader *service.Leadership
 
-	// pendingPinCount counts the pins that are proposed and not yet applied.
-	pendingPinCount int
-	// pendingPinIDs are the snapshots of those that are not named, in the order of the log.
-	pendingPinIDs []uint64
-	// certificateIDsByPin has the owners of the pins that this leader has created or renewed, and of some ended ones.
-	certificateIDsByPin map[uint64]string
+	// pendingPins are the pins and renewals that are proposed and not yet applied, in the order of the log.
+	pendingPins []*api.Pin
+	// pendingCatalogCount counts the unapplied catalogs of named snapshots.
+	pendingCatalogCount int
 	// pendingFenceIDs are the snapshots of the unapplied fenced unpins, in the order of the log.
 	pendingFenceIDs []uint64
 	// pinDropTime is when the current shortage of disk space begins to end named pins, or 0.
@@ -95,11 +93,11 @@ func (s *Service) HandleCall(call service.Call) {
 }
 
 // HasPendingPin reports whether a pin or a renewal is proposed and not yet applied.
-func (s *Service) HasPendingPin() bool { return s.pendingPinCount > 0 }
+func (s *Service) HasPendingPin() bool { return len(s.pendingPins)+s.pendingCatalogCount > 0 }
 
 // IsPinPending is HasPendingPin for one snapshot.
 func (s *Service) IsPinPending(snapshotID uint64) bool {
-	return slices.Contains(s.pendingPinIDs, snapshotID)
+	return slices.ContainsFunc(s.pendingPins, func(pin *api.Pin) bool { return pin.SnapshotId == snapshotID })
 }
 
 // MayHavePin reports whether the next proposal may be applied under a pin.
