@@ -1,34 +1,28 @@
 package snapshot
 
 import (
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/handoffdb/handoffdb/internal/base/env"
 	"github.com/handoffdb/handoffdb/internal/txn/service/servicetest"
 )
 
-type certificateConnection struct {
-	env.Sender
-	certificateID string
-}
-
-func (c certificateConnection) GetCertificateID() string { return c.certificateID }
+const firstOwnerID, secondOwnerID, lastOwnerID = 1, 2, 1000
 
 // submitPin returns whether the pin is proposed, and does not apply it.
-func (f *fixture) submitPin(certificateID string, snapshotID uint64) (isAccepted bool) {
-	call := &servicetest.Call{Request: newPin(snapshotID), Connection: certificateConnection{certificateID: certificateID}}
+func (f *fixture) submitPin(ownerID, snapshotID uint64) (isAccepted bool) {
+	call := &servicetest.Call{Request: newPin(snapshotID)}
+	call.Request.PinOwnerId = ownerID
 	call.Request.RangeGeneration = f.Partition.State.Partition.RangeGeneration
 	f.snapshots.HandleCall(call)
 	require.Equal(f, call.IsAnswered, call.Response.GetError().GetLimitReached(), "response %v", call.Response)
 	return !call.IsAnswered
 }
 
-// pinUntilRefused returns the number of new pins that certificateID gets.
-func (f *fixture) pinUntilRefused(certificateID string) (pinCount int) {
-	for f.submitPin(certificateID, f.GetRandom()) {
+// pinUntilRefused returns the number of new pins that ownerID gets.
+func (f *fixture) pinUntilRefused(ownerID uint64) (pinCount int) {
+	for f.submitPin(ownerID, f.GetRandom()) {
 		pinCount++
 	}
 	f.RunPending()
@@ -37,44 +31,43 @@ func (f *fixture) pinUntilRefused(certificateID string) (pinCount int) {
 
 func TestReserveIsBoundedPerCertificateAndInTotal(t *testing.T) {
 	f := newFixture(t)
-	require.Equal(t, MaxPinCount, f.pinUntilRefused("first"))
-	require.Zero(t, f.pinUntilRefused("first"))
-	require.Zero(t, f.pinUntilRefused(""))
+	require.Equal(t, MaxPinCount, f.pinUntilRefused(firstOwnerID))
+	require.Zero(t, f.pinUntilRefused(firstOwnerID))
+	require.Zero(t, f.pinUntilRefused(0))
 	for index := range reservePinCount / guaranteedPinCount {
-		require.Equal(t, guaranteedPinCount, f.pinUntilRefused(strconv.Itoa(index)))
+		require.Equal(t, guaranteedPinCount, f.pinUntilRefused(secondOwnerID+uint64(index)))
 	}
-	require.Zero(t, f.pinUntilRefused("last"))
+	require.Zero(t, f.pinUntilRefused(lastOwnerID))
 
 	f.sendRequest(newUnpin(f.Partition.State.Pins[MaxPinCount].Pin.SnapshotId))
-	require.Zero(t, f.pinUntilRefused("first"))
-	require.Equal(t, 1, f.pinUntilRefused("0"))
+	require.Zero(t, f.pinUntilRefused(firstOwnerID))
+	require.Equal(t, 1, f.pinUntilRefused(secondOwnerID))
 }
 
 func TestPendingRenewalsDoNotExhaustReserve(t *testing.T) {
 	f := newFixture(t)
-	f.pinUntilRefused("first")
+	f.pinUntilRefused(firstOwnerID)
 	for range 2 * reservePinCount {
-		require.True(t, f.submitPin("first", f.Partition.State.Pins[0].Pin.SnapshotId))
+		require.True(t, f.submitPin(firstOwnerID, f.Partition.State.Pins[0].Pin.SnapshotId))
 	}
-	require.Equal(t, guaranteedPinCount, f.pinUntilRefused("second"))
+	require.Equal(t, guaranteedPinCount, f.pinUntilRefused(secondOwnerID))
 }
 
-func TestOwnersOfEndedPinsAreDropped(t *testing.T) {
-	f := newFixture(t)
-	for snapshotID := uint64(1); snapshotID <= 100; snapshotID++ {
-		f.submitPin("first", snapshotID)
-		f.RunPending()
-		f.sendRequest(newUnpin(snapshotID))
-	}
-	require.Len(t, f.snapshots.certificateIDsByPin, 1)
-}
-
-// The owners of pins are not replicated, so each leader grants guaranteedPinCount again.
-func TestKnownIssueLeaderChangesLetOneCertificateExhaustReserve(t *testing.T) {
+func TestLeaderChangesDoNotLetOneCertificateExhaustReserve(t *testing.T) {
 	f := newFixture(t)
 	for range 1 + reservePinCount/guaranteedPinCount {
 		f.snapshots = NewService(f.NewLeadership(), f.snapshots.Dependencies)
-		f.pinUntilRefused("first")
+		f.pinUntilRefused(firstOwnerID)
 	}
-	require.Zero(t, f.pinUntilRefused("second"))
+	require.Equal(t, guaranteedPinCount, f.pinUntilRefused(secondOwnerID))
+}
+
+func TestRenewalDoesNotChangeOwnerOfPin(t *testing.T) {
+	f := newFixture(t)
+	f.pinUntilRefused(firstOwnerID)
+	for _, pin := range f.Partition.State.Pins {
+		require.True(t, f.submitPin(secondOwnerID, pin.Pin.SnapshotId))
+	}
+	require.Zero(t, f.pinUntilRefused(firstOwnerID))
+	require.Equal(t, guaranteedPinCount, f.pinUntilRefused(secondOwnerID))
 }
