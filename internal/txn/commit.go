@@ -44,7 +44,7 @@ func (m *Manager) executeCommit(c *transaction, commit *api.Commit) {
 		m.abort(c, api.AbortCause_ABORT_CAUSE_TIMEOUT)
 		return
 	}
-	if m.refuseIfDiskFull(c, commit.Mutations) || m.refuseIfVoteMayBeLost(c, commit) {
+	if m.refuseIfDiskFull(c, commit.Mutations) || m.refuseIfVoteMayBeLost(c, commit) || !m.checkRecordBudget(c, commit.Mutations) {
 		return
 	}
 	if !m.decideCommit(c, commit) {

@@ -36,6 +36,7 @@ type Resources struct {
 	contendedKeys  contendedKeys
 	turnBaseline   turnBaseline
 	slowLog        slowLog
+	recordBudgets  recordBudgets
 	unpins         snapshot.UnpinQueue
 	cleaners       cleanup.Registry
 	resolverLimits resolver.Limits

@@ -68,6 +68,7 @@ func (m *Manager) executePage(c *transaction, bounds *api.RangeRead, result *api
 	if !bounds.Delete {
 		return true
 	}
+	c.commit.admission.hasRangeDelete = true
 	deletes := make([]*api.Mutation, len(result.Rows))
 	for index, row := range result.Rows {
 		deletes[index] = &api.Mutation{Kind: api.MutationKind_MUTATION_KIND_DELETE, Key: row.Key}

@@ -155,6 +155,7 @@ type commitProgress struct {
 	large *largeCommit
 	// participantDeadline ends the wait for an unknown participant. It is 0 before the first such wait.
 	participantDeadline time.Duration
+	admission           recordAdmission
 
 	// These last until the transaction releases its locks. addedRows, which may be nil, retains the
 	// rows that the commit adds to, and reservations are its pending Adds.

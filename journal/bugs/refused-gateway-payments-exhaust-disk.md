@@ -21,6 +21,6 @@ Fixed from format version 5 on, by [an abort fence](#the-abort-fence). An earlie
 - **Rejected:** a fence at the present time needs no records, but aborts the deletes that are in transit. Shedding below a floor of free space brings back the three bugs above. A shorter retention answers `expired` for commits.
 - **Measured:** on one real node with an exhausted disk, the state stayed between 63 and 67 MiB during 1.59 million refused detached commits in 60 s (1 run).
 - **Cost:** under a flood of refusals, an older transaction cannot begin to use the partition, or be rebuilt there. The cause of a deleted abort is lost. A temporary abort takes a key instead of about 20 bytes in a block.
-- **Still open:** a commit's outcome must stay, also if it only reads several partitions or deletes absent keys (`TestKnownIssueCommitsWithoutWritesAreStoredWithoutBound`).
+- **Not covered:** a commit's outcome must stay, also if it only reads several partitions or deletes absent keys. [A budget](commits-without-writes-exhaust-reserve.md) bounds those.
 - **Tests:** `TestExhaustedDiskBoundsOutcomesOfRefusedTransactions` fails without the fix. `TestAbortFenceSeeds` checks histories with a fence a few milliseconds behind the clock, and finds the planted bug.
 - **Two failures of the simulator itself** showed in 1,500 of its seeds. It admitted a duplicate of a refused commit, which a real connection drops, and it did not count the unsynced records that a copied disk had kept.
