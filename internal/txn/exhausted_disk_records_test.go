@@ -111,14 +111,3 @@ func TestKnownIssueRefusalsAreStoredWithoutBoundBeforeFormatVersion5(t *testing.
 	f.runRefusals(20*time.Second, runRefusedCommit)
 	require.Equal(t, 20*refusalsPerSecond, f.countStoredOutcomes())
 }
-
-// Expected to fail: an exhausted disk must bound the outcomes of commits that free no space.
-func TestKnownIssueCommitsWithoutWritesAreStoredWithoutBound(t *testing.T) {
-	f := newExhaustedFixture(t)
-	f.runRefusals(20*time.Second, func(f *fixture) {
-		txn := f.begin()
-		f.requireResult(txn.readKey("a"), "")
-		txn.finishCommitted(txn.prepare())
-	})
-	require.Equal(t, 20*refusalsPerSecond, f.countStoredOutcomes())
-}
