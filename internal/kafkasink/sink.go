@@ -13,7 +13,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -31,6 +30,10 @@ const (
 	DefaultMaxBatchBytes = 1_000_000
 	// maxBufferedBytes bounds the records that the brokers have not acknowledged.
 	maxBufferedBytes = 64 << 20
+	// requestOverheadBytes is what a request may have beyond one full batch, for its names and header.
+	requestOverheadBytes = 32 << 10
+	// minTransferTimeout is the default of kgo.RequestTimeoutOverhead.
+	minTransferTimeout = 10 * time.Second
 )
 
 // Config describes one sink.
@@ -44,7 +47,7 @@ type Config struct {
 	Start, End []byte
 	// MaxBatchBytes also bounds one record.
 	MaxBatchBytes int32
-	// Timeout bounds each wait for the brokers. 0 is unlimited.
+	// Timeout bounds each wait for the brokers, counted from their latest acknowledgement. 0 is unlimited.
 	Timeout time.Duration
 	// EncodeChange returns the value of a record, whose key is that of change.
 	EncodeChange func(event client.FeedEvent, change client.Change) []byte
@@ -52,8 +55,9 @@ type Config struct {
 
 // Sink is not safe for concurrent use.
 type Sink struct {
-	config Config
-	kafka  *kgo.Client
+	config   Config
+	kafka    *kgo.Client
+	progress *progressTimer
 	// id is the transactional ID, and the key of the cursor.
 	id string
 	// partitionCount partitions of the topic get changes.
@@ -69,15 +73,19 @@ func Open(ctx context.Context, config Config) (*Sink, error) {
 
 // openWithID fences id, and continues under the ID that has the range's cursor, which may spell it differently.
 func openWithID(ctx context.Context, config Config, id string) (*Sink, error) {
+	progress, batchBytes := &progressTimer{}, cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes)
 	kafka, err := kgo.NewClient(append([]kgo.Opt{
 		kgo.TransactionalID(id), kgo.TransactionTimeout(transactionTimeout), kgo.RecordPartitioner(kgo.ManualPartitioner()),
-		kgo.ProducerBatchMaxBytes(cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes)), kgo.MaxBufferedBytes(maxBufferedBytes),
+		kgo.ProducerBatchMaxBytes(batchBytes), kgo.MaxBufferedBytes(maxBufferedBytes),
+		// Progress shows only per request, and the library resends one whose transfer outlasts its own timeout.
+		kgo.WithHooks(progress), kgo.BrokerMaxWriteBytes(batchBytes + requestOverheadBytes),
+		kgo.RequestTimeoutOverhead(min(max(config.Timeout, minTransferTimeout), transactionTimeout)),
 		kgo.KeepControlRecords(), kgo.FetchMaxPartitionBytes(maxCursorFetchBytes),
 	}, config.Connection...)...)
 	if err != nil {
 		return nil, err
 	}
-	s := &Sink{config: config, kafka: kafka, id: id}
+	s := &Sink{config: config, kafka: kafka, progress: progress, id: id}
 	cursor, err := s.loadCursor(ctx)
 	selectedID := id
 	if cursor != nil {
@@ -130,12 +138,15 @@ func (s *Sink) Close() {
 }
 
 func (s *Sink) callWithTimeout(ctx context.Context, call func(context.Context) error) error {
-	if s.config.Timeout == 0 {
-		return call(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.progress.startWait(s.config.Timeout, cancel)
+	defer s.progress.endWait()
+	err := call(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
-	defer cancel()
-	return call(ctx)
+	return err
 }
 
 // commitWithRecord ends the open transaction with a record in the cursor topic.
@@ -162,11 +173,6 @@ func (s *Sink) CopyEvents(ctx context.Context, events iter.Seq2[client.FeedEvent
 	// A record's context must outlast its delivery, so only a blocked Produce cancels it.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	produceTimeout := cmp.Or(s.config.Timeout, math.MaxInt64)
-	produceTimer := time.AfterFunc(math.MaxInt64, func() {
-		cancel(fmt.Errorf("the brokers have accepted no record for %v: %w", produceTimeout, context.DeadlineExceeded))
-	})
-	defer produceTimer.Stop()
 	partitioner := kgo.StickyKeyPartitioner(nil).ForTopic(s.config.Topic)
 	var open *kgo.FirstErrPromise
 	var commitTime time.Time
@@ -183,13 +189,13 @@ func (s *Sink) CopyEvents(ctx context.Context, events iter.Seq2[client.FeedEvent
 			}
 			open = kgo.AbortingFirstErrPromise(s.kafka)
 		}
+		s.progress.startWait(s.config.Timeout, cancel)
 		for _, change := range event.Changes {
 			record := &kgo.Record{Topic: s.config.Topic, Key: change.Key, Value: s.config.EncodeChange(event, change)}
 			record.Partition = int32(partitioner.Partition(record, s.partitionCount))
-			produceTimer.Reset(produceTimeout)
 			s.kafka.Produce(ctx, record, open.Promise())
 		}
-		if produceTimer.Stop(); ctx.Err() != nil {
+		if s.progress.endWait(); ctx.Err() != nil {
 			return fmt.Errorf("write to Kafka topic %q: %w", s.config.Topic, context.Cause(ctx))
 		}
 		if event.Kind == client.FeedResolved {
