@@ -3793,8 +3793,10 @@ type GetRoutes struct {
 	// With local_leaders: requests the changes after this Routes.leader_version, or all leaders if the node
 	// has not issued it. The node answers once there is a change, or after MaxLeaderWatchDelay.
 	AfterLeaderVersion *uint64 `protobuf:"varint,610,opt,name=after_leader_version,json=afterLeaderVersion,proto3,oneof" json:"after_leader_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The request travels on the connection of the client's renewals. Nodes ignore this field.
+	UsesDedicatedConnection bool `protobuf:"varint,611,opt,name=uses_dedicated_connection,json=usesDedicatedConnection,proto3" json:"uses_dedicated_connection,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GetRoutes) Reset() {
@@ -3860,6 +3862,13 @@ func (x *GetRoutes) GetAfterLeaderVersion() uint64 {
 		return *x.AfterLeaderVersion
 	}
 	return 0
+}
+
+func (x *GetRoutes) GetUsesDedicatedConnection() bool {
+	if x != nil {
+		return x.UsesDedicatedConnection
+	}
+	return false
 }
 
 // Answered with node_status.
@@ -4498,13 +4507,14 @@ const file_client_proto_rawDesc = "" +
 	"\x10ListTransactions\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"4\n" +
 	"\rResolveAbsent\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\"\xcc\x01\n" +
+	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\"\x89\x02\n" +
 	"\tGetRoutes\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
 	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12#\n" +
 	"\rlocal_leaders\x18\x04 \x01(\bR\flocalLeaders\x126\n" +
-	"\x14after_leader_version\x18\xe2\x04 \x01(\x04H\x00R\x12afterLeaderVersion\x88\x01\x01B\x17\n" +
+	"\x14after_leader_version\x18\xe2\x04 \x01(\x04H\x00R\x12afterLeaderVersion\x88\x01\x01\x12;\n" +
+	"\x19uses_dedicated_connection\x18\xe3\x04 \x01(\bR\x17usesDedicatedConnectionB\x17\n" +
 	"\x15_after_leader_version\"\x8b\x02\n" +
 	"\rGetNodeStatus\x12\x1d\n" +
 	"\n" +

@@ -3688,6 +3688,18 @@ func (m *GetRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsesDedicatedConnection {
+		i--
+		if m.UsesDedicatedConnection {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.AfterLeaderVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AfterLeaderVersion))
 		i--
@@ -5580,6 +5592,9 @@ func (m *GetRoutes) SizeVT() (n int) {
 	}
 	if m.AfterLeaderVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AfterLeaderVersion))
+	}
+	if m.UsesDedicatedConnection {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13753,6 +13768,26 @@ func (m *GetRoutes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterLeaderVersion = &v
+		case 611:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesDedicatedConnection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesDedicatedConnection = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22451,6 +22486,26 @@ func (m *GetRoutes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AfterLeaderVersion = &v
+		case 611:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesDedicatedConnection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesDedicatedConnection = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

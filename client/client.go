@@ -168,6 +168,7 @@ func (c *Client) Run(ctx context.Context, body func(*Txn) error, options ...TxnO
 		if refusalDelay > 0 {
 			delay = txn.avoidLateRerun(ctx, max(delay, c.router.AddJitter(refusalDelay)))
 		}
+		txn.waitForCutLink(ctx)
 		if err = c.router.Sleep(ctx, delay); err != nil {
 			if errors.Is(txn.err, err) {
 				return txn.err

@@ -22,6 +22,8 @@ type commitState struct {
 	isCommitSent bool
 	// isCommitRepeated is set once a split or a lost context has required a second Commit.
 	isCommitRepeated bool
+	// hasYieldedCommit is set once lockHolder.YieldLocks has asked the participants to resolve the commit.
+	hasYieldedCommit bool
 	// firstCommitTime is when the first Commit was started, or 0.
 	firstCommitTime time.Duration
 	// hasUnsafeRecoveryTag is set if the ID's tag shows which unsafe recoveries of its home preceded it.

@@ -49,7 +49,7 @@ func (t *Txn) waitForRecipients(ctx context.Context) error {
 		if !t.isCommitting && !p.hasStatement() {
 			continue
 		}
-		if err := t.client.router.WaitUntilAvailable(ctx, p.span.Id, t.deadline); err != nil {
+		if err := t.client.router.WaitWithLocks(ctx, p.span.Id, t.deadline, (*lockHolder)(t)); err != nil {
 			return t.convertRouterError(err)
 		}
 	}
@@ -102,6 +102,7 @@ func (t *Txn) exchangeRequests(ctx context.Context) error {
 	batch := t.client.router.NewBatch()
 	defer batch.Close()
 	batch.SetCallerDeadline(ctx)
+	batch.SetLockHolder((*lockHolder)(t))
 	t.sendNextRequests(batch, recipients...)
 	for !batch.IsEmpty() && t.outcome == nil {
 		call, err := batch.Wait(ctx)
@@ -400,7 +401,9 @@ func (t *Txn) convertOutcome(outcome *api.Outcome) error {
 
 // convertRouterError returns the reason to give up after a call or lookup failed.
 func (t *Txn) convertRouterError(err error) error {
-	switch {
+	switch _, isCutOff := errors.AsType[*router.CutOffError](err); {
+	case isCutOff:
+		return &AbortedError{t.id, fmt.Errorf("%w: %w", ErrTimeout, err)}
 	case errors.Is(err, router.ErrDeadline):
 		return &AbortedError{t.id, ErrTimeout}
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):

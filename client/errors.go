@@ -20,7 +20,8 @@ var (
 	ErrConflict = errors.New("lock conflict with an older transaction")
 	// ErrTimeout means that the transaction's timeout passed, or that the cluster
 	// did not hear from the client for 10 seconds, or for 1.5 while the transaction
-	// blocked another. If the cause also matches ErrOutcomeExpired,
+	// blocked another, or that it held locks while the client could not reach one of its
+	// leaders for about 2 seconds. If the cause also matches ErrOutcomeExpired,
 	// a partition treated the transaction's ID as expired.
 	ErrTimeout = errors.New("transaction timeout passed")
 	// ErrRolledBack means that a partition had been told to roll back.

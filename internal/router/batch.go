@@ -128,8 +128,9 @@ type sentCopy struct {
 	// call is nil for a route query, whose response only updates the cache.
 	call   *Call
 	nodeID uint64
-	// A probe on behalf of call has its partition.
-	probed *partition
+	// A probe on behalf of call has its partition and its send time.
+	probed    *partition
+	probeTime time.Duration
 	// A query for the descriptor of refreshed has its destination in address.
 	refreshed *partition
 	address   string
@@ -149,6 +150,8 @@ type Batch struct {
 	// callerDeadline is when the caller stops waiting, or 0.
 	callerDeadline time.Duration
 	isBatchWork    bool
+	// lockHolder may be nil.
+	lockHolder LockHolder
 
 	// The slices start in these arrays, which hold a two-partition transaction.
 	callStorage, completedStorage [2]*Call
@@ -328,6 +331,8 @@ func (b *Batch) checkCalls(now time.Duration) {
 			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, ErrUnknownPartition))
 		case call.partition.hasDiscardedGeneration(call.Request.RangeGeneration):
 			b.completeCall(call, nil, fmt.Errorf("partition %d: %w", call.Request.PartitionId, ErrDiscardedSplit))
+		case b.checkCutLink(call, route, now):
+			b.completeCall(call, nil, &CutOffError{call.Request.PartitionId, route.LeaderId})
 		case call.isParked:
 			b.checkParkedCall(call, now)
 		case call.isResuming && now < call.timerTime:
@@ -488,6 +493,9 @@ func (b *Batch) handleFailure(call *Call, err error) {
 		}
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_NOT_LEADER:
 		b.router.handleRedirect(call.nodeID, call.Request.PartitionId)
+		if route.LeaderId != 0 && route.LeaderId == call.partition.outage.disconnectedID.Load() && now >= call.startTime+probeDelay {
+			b.router.reportSilentLeader(call.partition, route.LeaderId, now-call.sendTime, now)
+		}
 	case responseErr.Code == api.ErrorCode_ERROR_CODE_OVERLOADED && !responseErr.IsDiskFull:
 		b.confirmLeader(call, call.nodeID)
 		b.handleOverload(call, responseErr, now)

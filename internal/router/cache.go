@@ -33,8 +33,10 @@ type partition struct {
 	probeLease   lease
 	refreshLease lease
 	// probedID is the replica that was probed last.
-	probedID       atomic.Uint64
-	unreachable    unreachableReplica
+	probedID    atomic.Uint64
+	unreachable unreachableReplica
+	// cutLeader is the leader that a follower has named while the link to it was cut.
+	cutLeader      unreachableReplica
 	outage         outage
 	abandonedCalls abandonedCalls
 	loopCache      permits.LoopCache

@@ -27,6 +27,10 @@
 // partition for 2 s, it parks the calls to that partition. One task searches for the leader about
 // every 100 ms, and then wakes the calls 4 ms apart.
 //
+// If a follower names a leader that has been silent for 800 ms, one task pings that node. Without an answer
+// for a second plus four round trips, its link counts as cut. Transactions then wait before they send
+// anything that involves its partitions, and the calls of those that hold locks on other nodes end.
+//
 // # Overload
 //
 // A transaction's first requests, a read outside a snapshot and all reads of batch work wait in package permits.

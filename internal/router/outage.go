@@ -121,12 +121,17 @@ func (r *Router) IsUnavailable(partitionID uint64) bool {
 	return p != nil && p.outage.isUnavailable.Load()
 }
 
-// WaitUntilAvailable returns nil once a partition does not count as unavailable.
+// WaitUntilAvailable returns nil once a partition does not count as unavailable, and the link to its leader is not cut.
 func (r *Router) WaitUntilAvailable(ctx context.Context, partitionID uint64, deadline time.Duration) error {
-	if !r.IsUnavailable(partitionID) {
+	return r.WaitWithLocks(ctx, partitionID, deadline, nil)
+}
+
+// WaitWithLocks is WaitUntilAvailable with the effect of Batch.SetLockHolder.
+func (r *Router) WaitWithLocks(ctx context.Context, partitionID uint64, deadline time.Duration, holder LockHolder) error {
+	if !r.IsUnavailable(partitionID) && (r.links.cutCount.Load() == 0 || !r.links.isCut(r.GetRoute(partitionID).LeaderId)) {
 		return nil
 	}
-	_, err := r.Call(ctx, NewLocateRequest(partitionID), deadline)
+	_, err := r.callWithLocks(ctx, NewLocateRequest(partitionID), deadline, holder)
 	return err
 }
 

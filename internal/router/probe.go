@@ -18,7 +18,7 @@ const probeDelay = 800 * time.Millisecond
 // connection failed. Each would cost a dial.
 const unreachableDuration = 2 * time.Second
 
-// unreachableReplica is the replica of a partition whose connection failed last.
+// unreachableReplica is the replica of a partition whose connection failed last, or whose link is cut.
 // It is a hint, so its fields need not change together.
 type unreachableReplica struct {
 	nodeID  atomic.Uint64
@@ -56,7 +56,7 @@ func (b *Batch) probeFollower(call *Call, route *api.Route, now time.Duration) {
 	}
 	p.probedID.Store(nodeID)
 	if address := b.router.cache.getAddress(nodeID); address != "" {
-		b.send(address, NewLocateRequest(call.Request.PartitionId), sentCopy{call: call, nodeID: nodeID, probed: p})
+		b.send(address, NewLocateRequest(call.Request.PartitionId), sentCopy{call: call, nodeID: nodeID, probed: p, probeTime: now})
 	}
 }
 
@@ -65,12 +65,16 @@ func (b *Batch) handleProbeResult(probe sentCopy, delivery platform.Delivery) {
 	p, now := probe.probed, b.router.platform.GetMonotonicTime()
 	if leaderID := cmp.Or(delivery.Response.GetRoute(), delivery.Response.GetError().GetRoute()).GetLeaderId(); leaderID != 0 {
 		probe.call.hasProbeRoute = true
+		if leaderID != probe.nodeID {
+			b.router.recordNamedLeader(p, leaderID, now-probe.probeTime, now)
+		}
 		if leaderID != probe.nodeID && leaderID == p.outage.disconnectedID.Load() {
 			b.router.recordMissingLeader(p, fmt.Errorf("node %d leads, but this client's connection to it has failed", leaderID), now)
 		} else {
 			p.outage.recordLeader()
 		}
 	} else if err := getDeliveryError(delivery); GetErrorCode(err) == api.ErrorCode_ERROR_CODE_NOT_LEADER {
+		b.router.recordNamedLeader(p, 0, 0, now)
 		b.router.recordMissingLeader(p, err, now)
 	}
 	if delivery.Err != nil {

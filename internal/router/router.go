@@ -82,6 +82,7 @@ type Router struct {
 	pin      *platform.ClusterPin
 	cache    *cache
 	watches  leaderWatches
+	links    linkMonitor
 	resends  resendLimiter
 	permits  *permits.Table
 	isClosed atomic.Bool
@@ -132,7 +133,7 @@ func ConnectWithQuery(ctx context.Context, endpoints []string, tlsConfig *tls.Co
 		}
 	}
 	r := &Router{platform: platform.FromContext(ctx), cache: newCache(endpoints)}
-	r.watches.byNodeID = map[uint64]*leaderWatch{}
+	r.watches.byNodeID, r.links.byNodeID = map[uint64]*leaderWatch{}, map[uint64]*linkState{}
 	r.background, r.stopBackground = context.WithCancel(context.Background())
 	r.network = r.platform.NewNetwork(tlsConfig)
 	r.permits = permits.NewTable(r.background, r.platform, r.network, permitRoutes{r})
@@ -222,12 +223,17 @@ func (r *Router) HasSplit(span *api.Descriptor) bool {
 
 // Call executes one request on a partition's leader.
 func (r *Router) Call(ctx context.Context, request *api.Request, deadline time.Duration) (*api.Response, error) {
+	return r.callWithLocks(ctx, request, deadline, nil)
+}
+
+func (r *Router) callWithLocks(ctx context.Context, request *api.Request, deadline time.Duration, holder LockHolder) (*api.Response, error) {
 	if err := r.CheckUsable(ctx); err != nil {
 		return nil, err
 	}
 	batch := r.NewBatch()
 	defer batch.Close()
 	batch.SetCallerDeadline(ctx)
+	batch.SetLockHolder(holder)
 	batch.Start(&Call{Request: request, Deadline: deadline})
 	call, err := batch.Wait(ctx)
 	if err != nil {

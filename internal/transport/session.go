@@ -61,7 +61,7 @@ func Dial(ctx context.Context, address string, options DialOptions) (*Conn, erro
 
 func dialClient(ctx context.Context, address string, config *tls.Config, greeting hello) (*Conn, error) {
 	greeting.Kind, greeting.Program = kindClient, programName
-	session, err := dialSession(ctx, newDialer(handshakeTimeout, clientUserTimeout).DialContext, address, config, greeting)
+	session, err := dialSession(ctx, connectAsClient, address, config, greeting)
 	if err != nil {
 		return nil, err
 	}

@@ -33,6 +33,15 @@ func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
+// getRetransmissionCount returns the number of retransmission timeouts since the last acknowledgement, or 0 after an error.
+func getRetransmissionCount(descriptor uintptr) int {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Retransmits)
+}
+
 // setQuickAcknowledgement with isQuick sends a pending acknowledgement. Without, it makes the connection interactive.
 func setQuickAcknowledgement(descriptor uintptr, isQuick bool) {
 	var value int32

@@ -1,9 +1,33 @@
-# A client that was cut from one leader kept locking healthy partitions (partly open)
+# A client that was cut from one leader kept locking healthy partitions
 
 - **Found by:** a model tester, on real processes, in 2 of 2 runs, and in one with the release.
 - **Symptom:** The link between one client and one node was cut. That client kept starting payments between a reachable key and that node's keys. Another client's payments on the reachable key fell from 170 to between 1 and 3 per 10 s, for the whole cut of 48 s.
 - **Cause:** `handleProbeResult` ended the series of failures whenever a follower named a leader, even one whose connection had failed. The partition never counted as unavailable, so the client never held its statements back.
 - **Fix:** Such a probe counts as a failure. The other client recovered about 16 s after the cut began, in 2 of 2 runs.
 - **Cost:** Calls now resume gradually after such a cut, as after any outage. After a cut of 16 s at 300 payments per second, a second model tester saw the backlog end after 3.7 to 4.9 s instead of 1.2 to 1.7 s, and about 500 more of 8,100 payments miss their deadline of 5 s.
-- **What remains:** A silent connection fails only after 10 s. Until then the client cannot tell a cut from a leader that is overloaded or waits for a lock. A shorter timeout was not attempted.
-- **Tests:** `TestLeaderWithFailedConnectionIsUnavailableAlthoughFollowersNameIt` fails without the fix. `TestKnownIssueClientDetectsCutFromLeaderLate` shows the rest.
+- **Test:** `TestLeaderWithFailedConnectionIsUnavailableAlthoughFollowersNameIt` fails without that fix.
+
+## The first 15 seconds
+
+A silent connection fails only after 10 s, and until then a cut looked like a lock wait. Holding back new transactions was not enough either: those that had begun kept their locks, since the client's renewals reached the healthy leader.
+
+- **Detection:** once a follower names a leader that has been silent for 0.8 s, one task per node pings it. Every second ping uses the renewals' connection, so a large message or a node that has stopped reading is no cut. The timeout is 1 s plus four round trips, the follower's or the node's last. A leader that is 2.5 s away therefore costs one abort, and no livelock.
+- **Open transactions** with locks on another node abort, and `Run` waits for the link before the rerun. That needs a second answer of a follower after the detection. Otherwise a stale route to a dead leader would abort transactions that survive its failover.
+- **Commits in progress** were a wrong guess: I expected the participants to resolve them. They do, but 2 s after each prepare, and the 36 commits that were queued for the key took turns. The client now sends the reachable participants an abort without a receipt, which only forces the outcome.
+- **Rejected:** ending the renewals instead of aborting would spare transactions that block nobody. But each new one would hold its first lock for 1.5 s.
+- **After the cut,** TCP's backoff delayed the client by up to the cut's length. While the kernel reports three retransmissions in a row, and during a dial, the client tries a new socket every 500 ms. It gives up the old one only once that has succeeded. A paused node's kernel acknowledges, so pauses cause no dials.
+
+On real processes, two clients paid from three keys at 20 payments per second each, and `nft` dropped one's packets to the other partition's leader. One run each, on busy CPUs:
+
+| Client and cut | The other client's slowest payment: first second, second second, rest of the cut, after it | The cut client's first payment ends after |
+|---|---|---|
+| Before, 7 s | 9.97 s, 9.19 s, 8.34 s, 2.87 s | 10.1 s |
+| After, 7 s | 1.75 s, 0.90 s, 32 ms, 1.46 s | 7.4 s |
+| After, 18 s | 1.69 s, 0.91 s, 20 ms, 0.89 s | 18.2 s |
+| After, 7 s of resets | 1.71 s, 0.88 s, 34 ms, 0.15 s | 7.8 s |
+
+The delay after the cut is the backlog of 140 or more older payments on three keys.
+
+- **Cost:** a transaction on several nodes no longer survives a cut of over 2 s from a leader that it waits for. A call that waits for 0.8 s causes a ping, at most about two per node and second.
+- **What remains:** released clients; a proxy that leaves only the ordinary connection half open; the backoff outside Linux.
+- **Tests:** `TestClientCutFromOneLeaderDelaysNoOtherClient` and `TestCutAbortsOnlyExpiringTransactionWithLocksOnOtherNodes` fail without the fix, as do `TestRetransmittingConnectionIsReplacedOnceNewOneSucceeds` and `TestDialDuringCutEndsSoonAfterIt`. `TestDistantLeaderOfNearbyFollowersServesClient` guards the timeout.

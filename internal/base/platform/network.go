@@ -31,7 +31,7 @@ const (
 	busyPendingCount = 32
 )
 
-// network multiplexes a client's requests over one connection per address. Renewals of leases may have a second one.
+// network multiplexes a client's requests over one connection per address. Renewals of leases and pings may have a second one.
 type network struct {
 	tlsConfig *tls.Config
 	// socketAddresses is that of system.
@@ -75,7 +75,7 @@ func (n *network) selectConnection(address string, request *api.Request) *connec
 	if renewal != nil && !renewal.UsesDedicatedConnection {
 		renewal.UsesDedicatedConnection = n.getConnection(connectionKey{address: address}).isBusy()
 	}
-	return n.getConnection(connectionKey{address, renewal.GetUsesDedicatedConnection()})
+	return n.getConnection(connectionKey{address, renewal.GetUsesDedicatedConnection() || request.GetGetRoutes().GetUsesDedicatedConnection()})
 }
 
 // isBusy reports whether c has many unanswered requests, or a large one that the node may not have read.

@@ -1,12 +1,15 @@
 package platform
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/transport"
 	"github.com/handoffdb/handoffdb/internal/util/wait"
 )
 
@@ -26,6 +29,8 @@ const (
 type silenceState struct {
 	silence, transferTime time.Duration
 	previousReadBytes     int64
+	// isTestingPath is set while a task runs replaceAfterCut.
+	isTestingPath atomic.Bool
 }
 
 // startSilenceWatch follows each request whose response is due.
@@ -39,7 +44,7 @@ func (n *network) startSilenceWatch() {
 func (n *network) watchSilence() {
 	for wait.Sleep(n.dialContext, silenceCheckInterval) == nil {
 		for _, c := range n.listConnections() {
-			c.checkSilence()
+			c.checkSilence(n.dialContext)
 		}
 		// A request that has seen the task running is due by now.
 		n.isWatching.Store(false)
@@ -63,7 +68,7 @@ func (c *connection) awaitsResponse() bool {
 
 // checkSilence closes the attached connection once it has received nothing for silenceTimeout
 // although a response is due. It counts intervals, so a pause of this process adds no silence.
-func (c *connection) checkSilence() {
+func (c *connection) checkSilence(ctx context.Context) {
 	c.mutex.Lock()
 	conn, isResponseDue, largestBytes := c.conn, c.isResponseDue && c.err == nil, c.largestUnreadBytes
 	c.mutex.Unlock()
@@ -74,6 +79,9 @@ func (c *connection) checkSilence() {
 		c.silence, c.previousReadBytes = 0, readBytes
 		return
 	}
+	if conn.IsBackingOff() && !c.isTestingPath.Swap(true) {
+		go c.replaceAfterCut(ctx, conn)
+	}
 	switch c.silence += silenceCheckInterval; {
 	case c.silence == pingDelay:
 		c.transferTime = time.Duration(largestBytes) * time.Second / minBytesPerSecond
@@ -82,6 +90,15 @@ func (c *connection) checkSilence() {
 		c.fail(fmt.Errorf("connection to %s: no response for %v", c.address, c.silence))
 		// Close waits for buffered requests, which must not delay the checks of other connections.
 		go conn.Close()
+	}
+}
+
+// replaceAfterCut closes conn once a new connection would not wait for its next retransmission.
+func (c *connection) replaceAfterCut(ctx context.Context, conn *transport.Conn) {
+	defer c.isTestingPath.Store(false)
+	if conn.WaitForPath(ctx) {
+		c.fail(fmt.Errorf("connection to %s: replaced after a cut of its link", c.address))
+		conn.Close()
 	}
 }
 
