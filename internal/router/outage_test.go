@@ -41,7 +41,6 @@ func TestLeaderWithFailedConnectionIsUnavailableAlthoughFollowersNameIt(t *testi
 	require.True(t, callSilentLeader(t, step{Request: "n1 p1 read", IsDisconnected: true}))
 }
 
-// Expected to fail: the partition must be unavailable after outageDelay, before the connection fails.
-func TestKnownIssueClientDetectsCutFromLeaderLate(t *testing.T) {
-	require.False(t, callSilentLeader(t), "expected the known issue; once it is fixed, require the outage, and remove it from README.md")
+func TestSilentLeaderThatAnswersPingsIsAvailable(t *testing.T) {
+	require.False(t, callSilentLeader(t))
 }
