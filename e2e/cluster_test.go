@@ -71,6 +71,13 @@ func startCluster(t *testing.T, serverArguments ...string) *testCluster {
 // startOtherCluster is startCluster for a test that is already parallel.
 func startOtherCluster(t *testing.T, serverArguments ...string) *testCluster {
 	options := localcluster.Options{Directory: t.TempDir(), Binary: testbinary.GetPath(t), SplitKeys: []string{"m"}, ServerArguments: serverArguments}
+	c := startProxiedCluster(t, options)
+	c.switchLeaders(1)
+	return c
+}
+
+// startProxiedCluster starts nodes behind link proxies, and attaches to them.
+func startProxiedCluster(t *testing.T, options localcluster.Options) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx}
@@ -79,7 +86,6 @@ func startOtherCluster(t *testing.T, serverArguments ...string) *testCluster {
 	c.requireSuccess(err)
 	t.Cleanup(func() { c.mesh.Close() })
 	c.attachToCluster()
-	c.switchLeaders(1)
 	return c
 }
 

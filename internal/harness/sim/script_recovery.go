@@ -70,10 +70,15 @@ func (s *Script) RequireLossReported(key []byte) {
 // RunDisjointScript runs body on a cluster with a partition on nodes 1 to 3, and one on nodes 4 to 6.
 func RunDisjointScript(t *testing.T, body func(s *Script)) {
 	t.Helper()
+	RunConfiguredDisjointScript(t, NewScriptConfig(), body)
+}
+
+// RunConfiguredDisjointScript is RunDisjointScript with config, except for its NodeCount.
+func RunConfiguredDisjointScript(t *testing.T, config ClusterConfig, body func(s *Script)) {
+	t.Helper()
+	config.NodeCount = 6
 	for seed := *FirstSeed; seed < *FirstSeed+min(*SeedCount, ScriptSeedCount); seed++ {
 		actual := RunScenario(seed, GetTraceWriter(), func(c *Cluster) {
-			config := NewScriptConfig()
-			config.NodeCount = 6
 			c.StartNodes(config)
 			s := &Script{c, c.Control.ConnectClient(c.GetClientConfig()), c.Control.ConnectAdmin()}
 			first, second := s.LocatePartition(1).Partition.Voters, s.LocatePartition(2).Partition.Voters

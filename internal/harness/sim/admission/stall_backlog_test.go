@@ -73,34 +73,43 @@ func TestDrainsNearCapacityDelayNoPaymentBeyondOneSecond(t *testing.T) {
 	})
 }
 
+func pauseNodesBriefly(s *overloadScript) {
+	for _, m := range s.Machines {
+		m.Process.IsPaused = true
+		s.Schedule(300*time.Millisecond, m.Process.ResumeExecution)
+	}
+}
+
+// runBurstBeforePause starts a burst of workDuration on the second client, and then startPause. The first client keeps
+// sending the payments of s, with deadlines of 1 s.
+func (s *overloadScript) runBurstBeforePause(workDuration time.Duration, startPause func(*overloadScript)) (burst *overloadScript, startTime time.Duration) {
+	capacity := s.measureCapacity()
+	burst = &overloadScript{Script: s.Script, kind: s.kind, clientHosts: s.clientHosts[1:], clients: s.clients[1:], issuedCount: 1 << 20}
+	s.clientHosts, s.clients = s.clientHosts[:1], s.clients[:1]
+	s.offerLoad(0.45*capacity, time.Second, time.Second)
+	startTime = s.Now
+	for range int(workDuration.Seconds() * capacity) {
+		burst.startPayment(2*paymentTimeout, nil)
+	}
+	s.Schedule(200*time.Millisecond, func() { startPause(s) })
+	s.offerLoad(0.45*capacity, 10*time.Second, time.Second)
+	s.waitForPayments()
+	burst.waitForPayments()
+	return burst, startTime
+}
+
 // The pause explains 300 ms of calls. The burst is 8 s of work, and must stay behind the steady payments.
 func TestBurstBeforeShortPauseRefusesNoSteadyPayment(t *testing.T) {
 	t.Parallel()
-	const pauseDuration, recoveryTime = 300 * time.Millisecond, 2 * time.Second
-	pauseNodes := func(s *overloadScript) {
-		for _, m := range s.Machines {
-			m.Process.IsPaused = true
-			s.Schedule(pauseDuration, m.Process.ResumeExecution)
-		}
-	}
+	const recoveryTime = 2 * time.Second
 	switchLeader := func(s *overloadScript) { s.StartTransfer(1, 3) }
-	for name, startPause := range map[string]func(*overloadScript){"stall": pauseNodes, "switch": switchLeader} {
+	for name, startPause := range map[string]func(*overloadScript){"stall": pauseNodesBriefly, "switch": switchLeader} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runOverloadScript(t, paymentKind{isOneShot: true, isCrossPartition: true}, 2, func(s *overloadScript) {
-				capacity := s.measureCapacity()
-				burst := &overloadScript{Script: s.Script, kind: s.kind, clientHosts: s.clientHosts[1:], clients: s.clients[1:], issuedCount: 1 << 20}
-				s.clientHosts, s.clients = s.clientHosts[:1], s.clients[:1]
-				s.offerLoad(0.45*capacity, time.Second, time.Second)
-				startTime := s.Now
-				for range int(8 * capacity) {
-					burst.startPayment(2*paymentTimeout, nil)
-				}
-				s.Schedule(200*time.Millisecond, func() { startPause(s) })
-				s.offerLoad(0.45*capacity, 10*time.Second, time.Second)
+				burst, startTime := s.runBurstBeforePause(8*time.Second, startPause)
 				t.Logf("the slowest steady payment took %v", s.measureMaxLatency(startTime+recoveryTime))
 				s.requireCommits(startTime+recoveryTime, goodputLatency/2)
-				burst.waitForPayments()
 				burst.requireCommits(startTime, 2*paymentTimeout)
 			})
 		})

@@ -67,6 +67,26 @@ func TestPartitionServesAfterCrashJustBeforeZoneStop(t *testing.T) {
 	})
 }
 
+// restartAfterCrash stops a voter of partition 1 stopDelay after the crash of another, and returns it after its restart.
+func restartAfterCrash(s *sim.Script, stopDelay, appendDelay time.Duration) *sim.Machine {
+	voterIDs := s.LocatePartition(1).Partition.Voters
+	stopped := s.GetMachine(voterIDs[1])
+	s.SleepFor(time.Second)
+	s.GetMachine(voterIDs[2]).CrashProcess(sim.CrashKill)
+	s.Network.GetDelay = func(route sim.Link) time.Duration {
+		if route.From == voterIDs[0] && route.To == stopped.ID {
+			return appendDelay
+		}
+		return 0
+	}
+	s.SleepFor(stopDelay)
+	stopped.TerminateProcess(func() {})
+	s.SleepFor(sim.SettleDuration)
+	s.Network.GetDelay = nil
+	stopped.StartProcess()
+	return stopped
+}
+
 // The crashed voter reaches the dead timeout while another one stops, and entries take 100 ms to reach that one.
 // An uncommitted demotion would void its receipt.
 func TestPartitionServesAfterStopAtTimeOfDemotion(t *testing.T) {
@@ -76,21 +96,7 @@ func TestPartitionServesAfterStopAtTimeOfDemotion(t *testing.T) {
 	for stopDelay := 4500 * time.Millisecond; stopDelay <= 5100*time.Millisecond; stopDelay += 50 * time.Millisecond {
 		t.Run(fmt.Sprint(stopDelay), func(t *testing.T) {
 			sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
-				voterIDs := s.LocatePartition(1).Partition.Voters
-				stopped := s.GetMachine(voterIDs[1])
-				s.SleepFor(time.Second)
-				s.GetMachine(voterIDs[2]).CrashProcess(sim.CrashKill)
-				s.Network.GetDelay = func(route sim.Link) time.Duration {
-					if route.From == voterIDs[0] && route.To == stopped.ID {
-						return 100 * time.Millisecond
-					}
-					return 0
-				}
-				s.SleepFor(stopDelay)
-				stopped.TerminateProcess(func() {})
-				s.SleepFor(sim.SettleDuration)
-				s.Network.GetDelay = nil
-				stopped.StartProcess()
+				restartAfterCrash(s, stopDelay, 100*time.Millisecond)
 				s.PutValue(sim.FirstKey, "paid")
 			})
 		})
