@@ -7,4 +7,4 @@
 - **Splits:** if a split divides the page, no answer is right for every copy. The caller's token may or may not name the child, so the rows beyond the split key may or may not commit. Returning the original `resume_key` was rejected for that reason. Either half aborts a detached transaction when it gets a copy, or a request without its epoch. A model tester found that the same events had failed a valid Java `deleteRange` as an invalid request, since the child took its deletes for those of an abandoned statement. That is now the retryable abort too. A Go client needs no abort, since it repeats the delete to the end of its range.
 - **Upgrade:** the new fields of a handoff are optional, so they need no activation. A context that a leader of format version 4 has exported lacks them, and a copy of a range delete then aborts it retryably. Such a leader still has the bug itself.
 - **Cost:** two bytes per context in a handoff, and those retryable aborts.
-- **Tests:** `TestCopyOfLimitedDeleteDeletesNoFurtherRow`, `TestSplitOfDeletedPageAbortsOnlyUnansweredDetachedDelete` and `TestCopyOfDeleteAbortsAfterHandoffOfFormatVersion4` fail without the fix.
+- **Tests:** `TestCopyOfLimitedDeleteDeletesNoFurtherRow`, `TestSplitOfDeletedPageAbortsOnlyUnansweredDetachedDelete` and `TestKnownIssueCopyOfDeleteAbortsAfterHandoffOfFormatVersion4` fail without the fix.

@@ -16,21 +16,36 @@ func setNodeClockOffsets(s *sim.Script, offset time.Duration) {
 	}
 }
 
-// The timestamp of the surviving prepare record follows the loss.
+// loseCommitOfFastNodes loses the coordinator's record of a commit. The timestamp of the surviving prepare record follows the loss.
+func loseCommitOfFastNodes(s *sim.Script) client.TransactionID {
+	finishes := s.DropFinishes()
+	calls := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.GetCall() != nil })
+	s.GetMachine(1).CrashProcess(sim.CrashKill)
+	s.TransferLeader(1, 2)
+	setNodeClockOffsets(s, time.Hour)
+	id := commitWithFastClock(s, sim.SecondKey, sim.FirstKey)
+	setNodeClockOffsets(s, 0)
+	s.RecoverFromNode1()
+	s.Network.RemoveFilter(finishes)
+	s.Network.RemoveFilter(calls)
+	return id
+}
+
 func TestParticipantWithFastClockReportsLostCommitAsExpired(t *testing.T) {
 	t.Parallel()
-	sim.RunDisjointScript(t, func(s *sim.Script) {
-		finishes := s.DropFinishes()
-		calls := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.GetCall() != nil })
-		s.GetMachine(1).CrashProcess(sim.CrashKill)
-		s.TransferLeader(1, 2)
-		setNodeClockOffsets(s, time.Hour)
-		id := commitWithFastClock(s, sim.SecondKey, sim.FirstKey)
-		setNodeClockOffsets(s, 0)
-		s.RecoverFromNode1()
-		s.Network.RemoveFilter(finishes)
-		s.Network.RemoveFilter(calls)
-		s.RequireStatus(id, client.StatusExpired)
+	sim.RunDisjointScript(t, func(s *sim.Script) { s.RequireStatus(loseCommitOfFastNodes(s), client.StatusExpired) })
+}
+
+// Expected to fail: the status of an acknowledged commit that is lost must be "expired".
+func TestKnownIssueLostCommitIsReportedAbortedBeforeFormatVersion4(t *testing.T) {
+	t.Parallel()
+	config := sim.NewScriptConfig()
+	config.FormatVersion = 3
+	sim.RunConfiguredDisjointScript(t, config, func(s *sim.Script) {
+		id := loseCommitOfFastNodes(s)
+		status, err := s.Store.GetStatus(s.NewContext(), id)
+		s.RequireSuccess("query the status", err)
+		s.ExpectKnownIssue(status == client.StatusAborted, status)
 	})
 }
 
