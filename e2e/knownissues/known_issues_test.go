@@ -36,8 +36,6 @@ type knownIssue struct {
 	reason string
 	// cpuCount, if not 0, replaces defaultCPUCount.
 	cpuCount int
-	// isIntermittent lets the script pass.
-	isIntermittent bool
 	// isFixed requires the script to pass.
 	isFixed bool
 }
@@ -106,8 +104,6 @@ func (k knownIssue) expectFailure(t *testing.T, cpuList string) {
 		require.NoError(t, err, "%s", output)
 	case status == 1 && regexp.MustCompile(k.reason).MatchString(lastLine):
 		t.Logf("failed as expected: %.300s", lastLine)
-	case status == 0 && k.isIntermittent:
-		t.Logf("the intermittent bug did not show: %.300s", lastLine)
 	case status == 0:
 		t.Errorf("the script passed; if its bug is fixed, set isFixed, and update the known issues of README.md:\n%s", output)
 	default:

@@ -4,7 +4,7 @@ package knownissues
 
 // The scripts start in this order, so the longest are first. One that mostly sleeps takes two CPUs.
 var knownIssues = []knownIssue{
-	{name: "wide-snapshot-delays-payments", reason: `BUG: the slowest payment took`, isIntermittent: true},
+	{name: "wide-snapshot-delays-payments", reason: `BUG: the slowest payment took`},
 	{name: "named-snapshot-delays-payments", reason: `BUG: the slowest payment took`},
 	// The fault model of docs/failures.md has this case.
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
