@@ -83,11 +83,13 @@ final class FeedReader {
     try {
       call.sendMessage(request);
       call.halfClose();
-      ReadFeedResponse response;
-      do {
+      for (boolean isFirst = true; ; isFirst = false) {
         call.request(1);
-        response = waitForResponse(received, gateway);
-      } while (response != null && deliverResponse(response));
+        ReadFeedResponse response = waitForResponse(received, gateway);
+        if (response == null || !deliverResponse(response, isFirst)) {
+          return;
+        }
+      }
     } finally {
       call.cancel("the client has stopped reading", null);
     }
@@ -121,11 +123,12 @@ final class FeedReader {
         Status.DEADLINE_EXCEEDED, "the feed makes no progress on gateway " + gateway.address);
   }
 
-  private boolean deliverResponse(ReadFeedResponse response) {
+  private boolean deliverResponse(ReadFeedResponse response, boolean isFirst) {
     response.getEventsList().forEach(event -> consumer.stageEvent(FeedEvent.fromMessage(event)));
     String cursor = response.getCursor();
-    // A new stream first repeats its cursor, which is no progress.
-    if (cursor.isEmpty() || !cursor.equals(request.getCursor())) {
+    // A new stream first repeats its cursor, which is no progress. A later repetition is the
+    // heartbeat of a feed that has caught up.
+    if (!isFirst || cursor.isEmpty() || !cursor.equals(request.getCursor())) {
       if (!cursor.isEmpty() && !consumer.commitCursor(cursor, response.getResolvedTimestamp())) {
         return false;
       }

@@ -119,6 +119,11 @@ final class GatewayPool implements AutoCloseable {
         .anyMatch(gateway -> gateway != current && gateway.getHealth().isResponsive());
   }
 
+  /** Runs {@code task}, which must not block, unless the pool is closed before. */
+  void scheduleTask(Runnable task, long delayMillis) {
+    executor.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
   boolean isClosed() {
     return executor.isShutdown();
   }

@@ -14,25 +14,23 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The calls of one transaction ID, and its latest token. */
 final class GatewayTransaction {
   /** What all transactions of a client share. */
-  record Environment(CallExecutor executor, RouteCache routes, Duration transactionTimeout) {}
+  record Environment(
+      CallExecutor executor, Releaser releaser, RouteCache routes, Duration transactionTimeout) {}
 
-  private static final long ROLLBACK_TIMEOUT_SECONDS = 1;
-
-  private final CallExecutor executor;
+  private final Environment environment;
   private final Route route;
   private final String id;
   private ByteString token;
   /** Is null unless {@code token} is that of {@code route} and names another transaction. */
   private Derivation derivation;
 
-  private GatewayTransaction(CallExecutor executor, Route route, Derivation derivation) {
-    this.executor = executor;
+  private GatewayTransaction(Environment environment, Route route, Derivation derivation) {
+    this.environment = environment;
     this.route = route;
     this.derivation = derivation;
     id = route.getTransactionId(derivation);
@@ -50,8 +48,7 @@ final class GatewayTransaction {
       route = environment.routes().addRoute(environment.executor()
           .executeRequest(new UnaryRequest<>(GatewayGrpc.getBeginMethod(), request), deadline));
     }
-    return new GatewayTransaction(
-        environment.executor(), route, route.deriveTransaction(startTime));
+    return new GatewayTransaction(environment, route, route.deriveTransaction(startTime));
   }
 
   String getId() {
@@ -88,13 +85,10 @@ final class GatewayTransaction {
 
   /** Releases the locks of a transaction for which no commit can take effect. */
   void rollback() {
-    try {
-      callMethod(GatewayGrpc.getRollbackMethod(),
-          () -> RollbackRequest.newBuilder().setToken(token).build(),
-          Deadline.after(ROLLBACK_TIMEOUT_SECONDS, TimeUnit.SECONDS));
-    } catch (CallFailure expected) {
-      // The transaction timeout releases the locks.
-    }
+    var request = RollbackRequest.newBuilder().setToken(token).build();
+    environment.releaser().sendRelease(
+        new UnaryRequest<>(GatewayGrpc.getRollbackMethod(), request, route, derivation),
+        environment.transactionTimeout());
   }
 
   private <Q extends Message, R> R callMethod(
@@ -107,7 +101,7 @@ final class GatewayTransaction {
       request = buildRequest.get();
     }
     try {
-      return executor.executeRequest(
+      return environment.executor().executeRequest(
           new UnaryRequest<>(method, request, route, derivation), deadline);
     } catch (CallFailure failure) {
       if (failure.getKey().isEmpty()) {

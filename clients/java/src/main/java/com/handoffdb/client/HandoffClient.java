@@ -41,8 +41,9 @@ public final class HandoffClient implements AutoCloseable {
    */
   public static HandoffClient connect(ClientConfig config) {
     GatewayPool gateways = GatewayPool.connect(config);
+    CallExecutor executor = new CallExecutor(gateways);
     var environment = new GatewayTransaction.Environment(
-        new CallExecutor(gateways), new RouteCache(), config.transactionTimeout);
+        executor, new Releaser(gateways, executor), new RouteCache(), config.transactionTimeout);
     return new HandoffClient(gateways, environment, DEFAULT_TIMEOUT);
   }
 
@@ -177,7 +178,8 @@ public final class HandoffClient implements AutoCloseable {
   private Snapshot openSnapshot(KeyRange range, OpenSnapshotRequest.Builder builder) {
     OpenSnapshotRequest request = builder.setStart(range.start()).setEnd(range.end()).build();
     var response = executeRead(new UnaryRequest<>(GatewayGrpc.getOpenSnapshotMethod(), request));
-    return new Snapshot(this, response.getSnapshotToken(), response.getTimestamp());
+    return new Snapshot(this, response.getSnapshotToken(), response.getTimestamp(),
+        Duration.ofMillis(request.getTimeoutMs()));
   }
 
   /**
@@ -228,6 +230,10 @@ public final class HandoffClient implements AutoCloseable {
     } catch (CallFailure failure) {
       throw failure.convertForRead();
     }
+  }
+
+  Releaser getReleaser() {
+    return environment.releaser();
   }
 
   private Deadline newDeadline() {

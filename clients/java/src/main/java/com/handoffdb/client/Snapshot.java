@@ -18,14 +18,14 @@ import java.util.stream.Stream;
  * SnapshotExpiredException}.
  */
 public final class Snapshot implements AutoCloseable {
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
-
   private final HandoffClient client;
   private final ByteString token;
   private final long timestamp;
+  private final Duration lifetime;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  Snapshot(HandoffClient client, ByteString token, long timestamp) {
+  Snapshot(HandoffClient client, ByteString token, long timestamp, Duration lifetime) {
+    this.lifetime = lifetime;
     this.timestamp = timestamp;
     this.client = client;
     this.token = token;
@@ -77,11 +77,7 @@ public final class Snapshot implements AutoCloseable {
       return;
     }
     var request = CloseSnapshotRequest.newBuilder().setSnapshotToken(token).build();
-    try {
-      client.withTimeout(CLOSE_TIMEOUT)
-          .executeRead(new UnaryRequest<>(GatewayGrpc.getCloseSnapshotMethod(), request));
-    } catch (HandoffException expected) {
-      // The snapshot's timeout releases it.
-    }
+    client.getReleaser()
+        .sendRelease(new UnaryRequest<>(GatewayGrpc.getCloseSnapshotMethod(), request), lifetime);
   }
 }
