@@ -14,6 +14,9 @@ import (
 // demotionDuration bounds the time from a failure to the demotions that follow it.
 const demotionDuration = 6500 * time.Millisecond
 
+// rejoinDuration bounds the "few round trips" from a replica's start to its vote.
+const rejoinDuration = 500 * time.Millisecond
+
 // documentedOutage is a case in which a running majority waits. journal/fault-sequences.md has the reasons.
 type documentedOutage struct {
 	name string
@@ -95,7 +98,7 @@ func (s *faultSequence) hasLostVotersBeforePromotion(state *replicaStates) bool 
 		return !partition.HasQuorum(s.isRunning) && slices.ContainsFunc(partition.Learners, func(learnerID uint64) bool {
 			returnIndex := findLastRecord(s.records, learnerID)
 			return s.isRunning(learnerID) && returnIndex >= 0 && slices.ContainsFunc(s.listAbsentNodes(partition.Voters), func(voterID uint64) bool {
-				return s.records[findLastRecord(s.records, voterID)].startTime < s.records[returnIndex].endTime+demotionDuration
+				return s.records[findLastRecord(s.records, voterID)].startTime < s.records[returnIndex].endTime+rejoinDuration
 			})
 		})
 	})
@@ -122,9 +125,17 @@ func (s *faultSequence) hasRestartedBeforeDemotion(state *replicaStates) bool {
 	return !s.isCoveredByReceipts() && slices.ContainsFunc(s.listAwaitedVoters(state), func(voterID uint64) bool {
 		index := findLastRecord(s.records, voterID)
 		failure := s.records[index]
-		return index > 0 && failure.startTime < s.records[index-1].endTime+demotionDuration ||
-			index+1 < len(s.records) && s.records[index+1].startTime < failure.endTime+demotionDuration
+		return slices.ContainsFunc(s.records[:index], func(earlier sequenceRecord) bool { return failure.startTime < earlier.getSettledTime() }) ||
+			index+1 < len(s.records) && s.records[index+1].startTime < failure.getSettledTime()
 	})
+}
+
+// getSettledTime returns the time by which the nodes of r are demoted, or vote again.
+func (r sequenceRecord) getSettledTime() time.Duration {
+	if r.event.leavesNodesAbsent() {
+		return r.endTime + demotionDuration
+	}
+	return r.endTime + rejoinDuration
 }
 
 // hasFailedWithoutMajority reports whether a recovery waits for a voter at whose failure too few others were left to demote it.
