@@ -32,3 +32,12 @@ func TestPausedConnectionExtendsOnlyItsOwnSession(t *testing.T) {
 	require.Empty(t, table.pauses.pausesBySession)
 	require.Empty(t, table.renewalsBySession)
 }
+
+// Expected to fail: the lease of a client that has died must expire after 2 s, also while its connection is paused.
+func TestKnownIssuePausedConnectionExtendsLeaseOfDeadClient(t *testing.T) {
+	const silence = 4 * time.Second
+	table := &Table{}
+	table.StartPause(1)
+	runTicks(table, 0, silence)
+	require.Less(t, table.GetSilence(1, 0, silence), api.LeaseTimeout)
+}

@@ -68,3 +68,23 @@ func TestKnownIssueLastNodeOfZoneStoresNoReceipt(t *testing.T) {
 		})
 	}
 }
+
+// Expected to fail: the partition must serve at the stopped voter's return, as it does without the split.
+func TestKnownIssueSplitVoidsReceipt(t *testing.T) {
+	t.Parallel()
+	config := newDefaultFiveNodeConfig()
+	config.KeepsReceipts = true
+	sim.RunScriptSeeds(t, config, 1, func(s *sim.Script) {
+		voterIDs := s.LocatePartition(1).Partition.Voters
+		stopped, crashed := s.GetMachine(voterIDs[1]), s.GetMachine(voterIDs[2])
+		s.SleepFor(time.Second)
+		stopped.TerminateProcess(func() {})
+		s.SleepFor(sim.SettleDuration)
+		_, err := s.Admin.SplitPartition(s.NewContext(), []byte("c"))
+		s.RequireSuccess("split", err)
+		s.SleepFor(time.Second)
+		crashed.CrashProcess(sim.CrashKill)
+		stopped.StartProcess()
+		s.ExpectKnownIssue(isWaitingForVoter(s, 1, sim.FirstKey, stopped.ID, crashed.ID))
+	})
+}
