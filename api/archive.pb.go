@@ -288,10 +288,13 @@ func (x *ArchiveGeneration) GetSourceTags() []uint64 {
 
 // The rows from start up to the start of the next piece, as of one timestamp.
 type BasePiece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	Timestamp     int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	ObjectName    string                 `protobuf:"bytes,3,opt,name=object_name,json=objectName,proto3" json:"object_name,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Start      []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Timestamp  int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	ObjectName string                 `protobuf:"bytes,3,opt,name=object_name,json=objectName,proto3" json:"object_name,omitempty"`
+	// Identifies the latest Fork of its partitions before the snapshot. It is 0 once the log is known to have the
+	// history of that snapshot, and before format version 5.
+	ForkHash      uint64 `protobuf:"fixed64,4,opt,name=fork_hash,json=forkHash,proto3" json:"fork_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +348,13 @@ func (x *BasePiece) GetObjectName() string {
 		return x.ObjectName
 	}
 	return ""
+}
+
+func (x *BasePiece) GetForkHash() uint64 {
+	if x != nil {
+		return x.ForkHash
+	}
+	return 0
 }
 
 // The base copy of one shard.
@@ -865,8 +875,8 @@ type BackupTaskSpec struct {
 	//	*BackupTaskSpec_Prune
 	//	*BackupTaskSpec_FindMarker
 	Kind isBackupTaskSpec_Kind `protobuf_oneof:"kind"`
-	// Extends check_history to the start of each ClockGap that contains the progress.
-	ChecksGaps    bool `protobuf:"varint,12,opt,name=checks_gaps,json=checksGaps,proto3" json:"checks_gaps,omitempty"`
+	// Extends check_history to the start of each unchecked Fork, and then marks those as checked.
+	ChecksForks   bool `protobuf:"varint,12,opt,name=checks_forks,json=checksForks,proto3" json:"checks_forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,9 +1015,9 @@ func (x *BackupTaskSpec) GetFindMarker() string {
 	return ""
 }
 
-func (x *BackupTaskSpec) GetChecksGaps() bool {
+func (x *BackupTaskSpec) GetChecksForks() bool {
 	if x != nil {
-		return x.ChecksGaps
+		return x.ChecksForks
 	}
 	return false
 }
@@ -1084,15 +1094,14 @@ func (*BackupTaskSpec_Prune) isBackupTaskSpec_Kind() {}
 
 func (*BackupTaskSpec_FindMarker) isBackupTaskSpec_Kind() {}
 
-// Archives the changes of a shard above timestamp, until it meets a ClockGap that ends above checked_timestamp.
+// Archives the changes of a shard above timestamp, until it meets a new or unchecked Fork.
 type ArchiveLogTask struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Generation       *ArchiveGeneration     `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Shard            uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Timestamp        int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	CheckedTimestamp int64                  `protobuf:"varint,4,opt,name=checked_timestamp,json=checkedTimestamp,proto3" json:"checked_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    *ArchiveGeneration     `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Timestamp     int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveLogTask) Reset() {
@@ -1142,13 +1151,6 @@ func (x *ArchiveLogTask) GetShard() uint32 {
 func (x *ArchiveLogTask) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *ArchiveLogTask) GetCheckedTimestamp() int64 {
-	if x != nil {
-		return x.CheckedTimestamp
 	}
 	return 0
 }
@@ -1626,9 +1628,7 @@ type BackupTaskState struct {
 	// The node's clamped clock, also in the answer for an unknown task.
 	NodeTime int64 `protobuf:"varint,9,opt,name=node_time,json=nodeTime,proto3" json:"node_time,omitempty"`
 	// Set once a check has listed all objects.
-	HasChecked bool `protobuf:"varint,10,opt,name=has_checked,json=hasChecked,proto3" json:"has_checked,omitempty"`
-	// The gap at which a log task has ended.
-	Gap           *ClockGap `protobuf:"bytes,11,opt,name=gap,proto3" json:"gap,omitempty"`
+	HasChecked    bool `protobuf:"varint,10,opt,name=has_checked,json=hasChecked,proto3" json:"has_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,13 +1733,6 @@ func (x *BackupTaskState) GetHasChecked() bool {
 	return false
 }
 
-func (x *BackupTaskState) GetGap() *ClockGap {
-	if x != nil {
-		return x.Gap
-	}
-	return nil
-}
-
 type RestoreTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Read from the backup, and back from the cluster, so far.
@@ -1830,12 +1823,13 @@ const file_archive_proto_rawDesc = "" +
 	"\fshard_starts\x18\x04 \x03(\fR\vshardStarts\x12(\n" +
 	"\x10start_time_bound\x18\x05 \x01(\x03R\x0estartTimeBound\x12\x1f\n" +
 	"\vsource_tags\x18\x06 \x03(\x06R\n" +
-	"sourceTags\"`\n" +
+	"sourceTags\"}\n" +
 	"\tBasePiece\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x1f\n" +
 	"\vobject_name\x18\x03 \x01(\tR\n" +
-	"objectName\"\x99\x01\n" +
+	"objectName\x12\x1b\n" +
+	"\tfork_hash\x18\x04 \x01(\x06R\bforkHash\"\x99\x01\n" +
 	"\bBaseCopy\x12#\n" +
 	"\rgeneration_id\x18\x01 \x01(\x03R\fgenerationId\x12,\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x14.handoffdb.BasePieceR\x06pieces\x12\x19\n" +
@@ -1884,7 +1878,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x19.handoffdb.BackupTaskSpecR\x04spec\x12\x1f\n" +
 	"\vis_canceled\x18\x03 \x01(\bR\n" +
 	"isCanceled\x12#\n" +
-	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xac\x04\n" +
+	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xae\x04\n" +
 	"\x0eBackupTaskSpec\x126\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.handoffdb.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x05probe\x18\x02 \x01(\bH\x00R\x05probe\x12-\n" +
@@ -1900,17 +1894,15 @@ const file_archive_proto_rawDesc = "" +
 	"\x05prune\x18\n" +
 	" \x01(\v2\x17.handoffdb.CompleteBaseH\x00R\x05prune\x12!\n" +
 	"\vfind_marker\x18\v \x01(\tH\x00R\n" +
-	"findMarker\x12\x1f\n" +
-	"\vchecks_gaps\x18\f \x01(\bR\n" +
-	"checksGapsB\x06\n" +
-	"\x04kind\"\xaf\x01\n" +
+	"findMarker\x12!\n" +
+	"\fchecks_forks\x18\f \x01(\bR\vchecksForksB\x06\n" +
+	"\x04kind\"\x82\x01\n" +
 	"\x0eArchiveLogTask\x12<\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\v2\x1c.handoffdb.ArchiveGenerationR\n" +
 	"generation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12+\n" +
-	"\x11checked_timestamp\x18\x04 \x01(\x03R\x10checkedTimestamp\"\x8e\x01\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\x8e\x01\n" +
 	"\x0fArchiveBaseTask\x12<\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\v2\x1c.handoffdb.ArchiveGenerationR\n" +
@@ -1946,7 +1938,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x19\n" +
-	"\bis_ended\x18\x04 \x01(\bR\aisEnded\"\xaa\x03\n" +
+	"\bis_ended\x18\x04 \x01(\bR\aisEnded\"\x83\x03\n" +
 	"\x0fBackupTaskState\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.handoffdb.BackupTaskPhaseR\x05phase\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12*\n" +
@@ -1961,8 +1953,7 @@ const file_archive_proto_rawDesc = "" +
 	"\tnode_time\x18\t \x01(\x03R\bnodeTime\x12\x1f\n" +
 	"\vhas_checked\x18\n" +
 	" \x01(\bR\n" +
-	"hasChecked\x12%\n" +
-	"\x03gap\x18\v \x01(\v2\x13.handoffdb.ClockGapR\x03gap\"\x9c\x01\n" +
+	"hasChecked\"\x9c\x01\n" +
 	"\rRestoreTotals\x12'\n" +
 	"\x0fprocessed_bytes\x18\x01 \x01(\x03R\x0eprocessedBytes\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x03R\browCount\x12\x1b\n" +
@@ -2018,7 +2009,6 @@ var file_archive_proto_goTypes = []any{
 	(*BackupTaskState)(nil),    // 20: handoffdb.BackupTaskState
 	(*RestoreTotals)(nil),      // 21: handoffdb.RestoreTotals
 	(*Feed)(nil),               // 22: handoffdb.Feed
-	(*ClockGap)(nil),           // 23: handoffdb.ClockGap
 }
 var file_archive_proto_depIdxs = []int32{
 	22, // 0: handoffdb.ArchiveGeneration.feed:type_name -> handoffdb.Feed
@@ -2048,12 +2038,11 @@ var file_archive_proto_depIdxs = []int32{
 	9,  // 24: handoffdb.BackupTaskState.log:type_name -> handoffdb.ShardProgress
 	5,  // 25: handoffdb.BackupTaskState.base:type_name -> handoffdb.BaseCopy
 	21, // 26: handoffdb.BackupTaskState.restore:type_name -> handoffdb.RestoreTotals
-	23, // 27: handoffdb.BackupTaskState.gap:type_name -> handoffdb.ClockGap
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

@@ -180,6 +180,12 @@ func (m *BasePiece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForkHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ForkHash))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.ObjectName) > 0 {
 		i -= len(m.ObjectName)
 		copy(dAtA[i:], m.ObjectName)
@@ -678,9 +684,9 @@ func (m *BackupTaskSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.ChecksGaps {
+	if m.ChecksForks {
 		i--
-		if m.ChecksGaps {
+		if m.ChecksForks {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -912,11 +918,6 @@ func (m *ArchiveLogTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.CheckedTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedTimestamp))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Timestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
@@ -1377,16 +1378,6 @@ func (m *BackupTaskState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Gap != nil {
-		size, err := m.Gap.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5a
-	}
 	if m.HasChecked {
 		i--
 		if m.HasChecked {
@@ -1591,6 +1582,9 @@ func (m *BasePiece) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ForkHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1787,7 +1781,7 @@ func (m *BackupTaskSpec) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.ChecksGaps {
+	if m.ChecksForks {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1925,9 +1919,6 @@ func (m *ArchiveLogTask) SizeVT() (n int) {
 	}
 	if m.Timestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
-	}
-	if m.CheckedTimestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2131,10 +2122,6 @@ func (m *BackupTaskState) SizeVT() (n int) {
 	}
 	if m.HasChecked {
 		n += 2
-	}
-	if m.Gap != nil {
-		l = m.Gap.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2651,6 +2638,16 @@ func (m *BasePiece) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ObjectName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkHash", wireType)
+			}
+			m.ForkHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForkHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4195,7 +4192,7 @@ func (m *BackupTaskSpec) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChecksGaps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksForks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4212,7 +4209,7 @@ func (m *BackupTaskSpec) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ChecksGaps = bool(v != 0)
+			m.ChecksForks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4334,25 +4331,6 @@ func (m *ArchiveLogTask) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckedTimestamp", wireType)
-			}
-			m.CheckedTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CheckedTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5661,42 +5639,6 @@ func (m *BackupTaskState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasChecked = bool(v != 0)
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Gap == nil {
-				m.Gap = &ClockGap{}
-			}
-			if err := m.Gap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6347,6 +6289,16 @@ func (m *BasePiece) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ObjectName = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkHash", wireType)
+			}
+			m.ForkHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForkHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7912,7 +7864,7 @@ func (m *BackupTaskSpec) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChecksGaps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksForks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7929,7 +7881,7 @@ func (m *BackupTaskSpec) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.ChecksGaps = bool(v != 0)
+			m.ChecksForks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8051,25 +8003,6 @@ func (m *ArchiveLogTask) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckedTimestamp", wireType)
-			}
-			m.CheckedTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CheckedTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9368,42 +9301,6 @@ func (m *BackupTaskState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasChecked = bool(v != 0)
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Gap == nil {
-				m.Gap = &ClockGap{}
-			}
-			if err := m.Gap.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

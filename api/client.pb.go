@@ -474,6 +474,7 @@ type Request struct {
 	//	*Request_UpdateFeed
 	//	*Request_SyncFeeds
 	//	*Request_ReadChanges
+	//	*Request_CheckForks
 	//	*Request_RecordNotice
 	//	*Request_LogCheck
 	//	*Request_GetSnapshots
@@ -825,6 +826,15 @@ func (x *Request) GetReadChanges() *ReadChanges {
 	return nil
 }
 
+func (x *Request) GetCheckForks() *CheckForks {
+	if x != nil {
+		if x, ok := x.Body.(*Request_CheckForks); ok {
+			return x.CheckForks
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetRecordNotice() *RecordNotice {
 	if x != nil {
 		if x, ok := x.Body.(*Request_RecordNotice); ok {
@@ -1099,6 +1109,10 @@ type Request_ReadChanges struct {
 	ReadChanges *ReadChanges `protobuf:"bytes,513,opt,name=read_changes,json=readChanges,proto3,oneof"`
 }
 
+type Request_CheckForks struct {
+	CheckForks *CheckForks `protobuf:"bytes,514,opt,name=check_forks,json=checkForks,proto3,oneof"`
+}
+
 type Request_RecordNotice struct {
 	RecordNotice *RecordNotice `protobuf:"bytes,601,opt,name=record_notice,json=recordNotice,proto3,oneof"`
 }
@@ -1226,6 +1240,8 @@ func (*Request_SyncFeeds) isRequest_Body() {}
 
 func (*Request_ReadChanges) isRequest_Body() {}
 
+func (*Request_CheckForks) isRequest_Body() {}
+
 func (*Request_RecordNotice) isRequest_Body() {}
 
 func (*Request_LogCheck) isRequest_Body() {}
@@ -1311,6 +1327,7 @@ type Response struct {
 	FeedCatalog        *FeedCatalog     `protobuf:"bytes,510,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
 	SnapshotCatalog    *SnapshotCatalog `protobuf:"bytes,680,opt,name=snapshot_catalog,json=snapshotCatalog,proto3" json:"snapshot_catalog,omitempty"`
 	ChangePages        *ChangePages     `protobuf:"bytes,511,opt,name=change_pages,json=changePages,proto3" json:"change_pages,omitempty"`
+	Fork               *Fork            `protobuf:"bytes,512,opt,name=fork,proto3" json:"fork,omitempty"`
 	BackupTaskState    *BackupTaskState `protobuf:"bytes,660,opt,name=backup_task_state,json=backupTaskState,proto3" json:"backup_task_state,omitempty"`
 	// RestoreBoundary.source_tags, in response to a Read without keys, range or snapshot.
 	SourceTags []uint64 `protobuf:"fixed64,121,rep,packed,name=source_tags,json=sourceTags,proto3" json:"source_tags,omitempty"`
@@ -1551,6 +1568,13 @@ func (x *Response) GetSnapshotCatalog() *SnapshotCatalog {
 func (x *Response) GetChangePages() *ChangePages {
 	if x != nil {
 		return x.ChangePages
+	}
+	return nil
+}
+
+func (x *Response) GetFork() *Fork {
+	if x != nil {
+		return x.Fork
 	}
 	return nil
 }
@@ -4212,7 +4236,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\thandoffdb\x1a\rarchive.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\x11diagnostics.proto\x1a\n" +
-	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xba\x16\n" +
+	"feed.proto\x1a\x0eidentity.proto\x1a\vlease.proto\x1a\x14named_snapshot.proto\x1a\x13replica_check.proto\x1a\rrestore.proto\"\xf5\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12)\n" +
@@ -4255,7 +4279,9 @@ const file_client_proto_rawDesc = "" +
 	"updateFeed\x126\n" +
 	"\n" +
 	"sync_feeds\x18\x80\x04 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12<\n" +
-	"\fread_changes\x18\x81\x04 \x01(\v2\x16.handoffdb.ReadChangesH\x00R\vreadChanges\x12?\n" +
+	"\fread_changes\x18\x81\x04 \x01(\v2\x16.handoffdb.ReadChangesH\x00R\vreadChanges\x129\n" +
+	"\vcheck_forks\x18\x82\x04 \x01(\v2\x15.handoffdb.CheckForksH\x00R\n" +
+	"checkForks\x12?\n" +
 	"\rrecord_notice\x18\xd9\x04 \x01(\v2\x17.handoffdb.RecordNoticeH\x00R\frecordNotice\x123\n" +
 	"\tlog_check\x18\x8a\x05 \x01(\v2\x13.handoffdb.LogCheckH\x00R\blogCheck\x12?\n" +
 	"\rget_snapshots\x18\xa8\x05 \x01(\v2\x17.handoffdb.GetSnapshotsH\x00R\fgetSnapshots\x12E\n" +
@@ -4281,7 +4307,7 @@ const file_client_proto_rawDesc = "" +
 	"renewLease\x126\n" +
 	"\n" +
 	"get_digest\x18\x8b\x05 \x01(\v2\x14.handoffdb.GetDigestH\x00R\tgetDigestB\x06\n" +
-	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xfa\r\n" +
+	"\x04bodyJ\x04\b\r\x10\x0eJ\x06\b\x8c\x01\x10\x8d\x01\"\xa0\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.handoffdb.ErrorR\x05error\x12-\n" +
@@ -4313,7 +4339,8 @@ const file_client_proto_rawDesc = "" +
 	"\tcut_reply\x18x \x01(\v2\x13.handoffdb.CutReplyR\bcutReply\x12:\n" +
 	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogR\vfeedCatalog\x12F\n" +
 	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogR\x0fsnapshotCatalog\x12:\n" +
-	"\fchange_pages\x18\xff\x03 \x01(\v2\x16.handoffdb.ChangePagesR\vchangePages\x12G\n" +
+	"\fchange_pages\x18\xff\x03 \x01(\v2\x16.handoffdb.ChangePagesR\vchangePages\x12$\n" +
+	"\x04fork\x18\x80\x04 \x01(\v2\x0f.handoffdb.ForkR\x04fork\x12G\n" +
 	"\x11backup_task_state\x18\x94\x05 \x01(\v2\x1a.handoffdb.BackupTaskStateR\x0fbackupTaskState\x12\x1f\n" +
 	"\vsource_tags\x18y \x03(\x06R\n" +
 	"sourceTags\x123\n" +
@@ -4650,34 +4677,36 @@ var file_client_proto_goTypes = []any{
 	(*UpdateFeed)(nil),             // 45: handoffdb.UpdateFeed
 	(*SyncFeeds)(nil),              // 46: handoffdb.SyncFeeds
 	(*ReadChanges)(nil),            // 47: handoffdb.ReadChanges
-	(*RecordNotice)(nil),           // 48: handoffdb.RecordNotice
-	(*LogCheck)(nil),               // 49: handoffdb.LogCheck
-	(*GetSnapshots)(nil),           // 50: handoffdb.GetSnapshots
-	(*UpdateSnapshot)(nil),         // 51: handoffdb.UpdateSnapshot
-	(*SnapshotCatalog)(nil),        // 52: handoffdb.SnapshotCatalog
-	(*ResumePartition)(nil),        // 53: handoffdb.ResumePartition
-	(*AbandonVoters)(nil),          // 54: handoffdb.AbandonVoters
-	(*ListIncomplete)(nil),         // 55: handoffdb.ListIncomplete
-	(*AcceptLoss)(nil),             // 56: handoffdb.AcceptLoss
-	(*LockRecovery)(nil),           // 57: handoffdb.LockRecovery
-	(*Bootstrap)(nil),              // 58: handoffdb.Bootstrap
-	(*BackupTask)(nil),             // 59: handoffdb.BackupTask
-	(*RenewLease)(nil),             // 60: handoffdb.RenewLease
-	(*GetDigest)(nil),              // 61: handoffdb.GetDigest
-	(*Route)(nil),                  // 62: handoffdb.Route
-	(*Routes)(nil),                 // 63: handoffdb.Routes
-	(*NodeStatus)(nil),             // 64: handoffdb.NodeStatus
-	(*Diagnostics)(nil),            // 65: handoffdb.Diagnostics
-	(*TransactionInfo)(nil),        // 66: handoffdb.TransactionInfo
-	(*IncompleteTransactions)(nil), // 67: handoffdb.IncompleteTransactions
-	(*BootstrapState)(nil),         // 68: handoffdb.BootstrapState
-	(*CutReply)(nil),               // 69: handoffdb.CutReply
-	(*FeedCatalog)(nil),            // 70: handoffdb.FeedCatalog
-	(*ChangePages)(nil),            // 71: handoffdb.ChangePages
-	(*BackupTaskState)(nil),        // 72: handoffdb.BackupTaskState
-	(*ReplicaDigest)(nil),          // 73: handoffdb.ReplicaDigest
-	(*ClusterUpgrade)(nil),         // 74: handoffdb.ClusterUpgrade
-	(*ClusterPolicy)(nil),          // 75: handoffdb.ClusterPolicy
+	(*CheckForks)(nil),             // 48: handoffdb.CheckForks
+	(*RecordNotice)(nil),           // 49: handoffdb.RecordNotice
+	(*LogCheck)(nil),               // 50: handoffdb.LogCheck
+	(*GetSnapshots)(nil),           // 51: handoffdb.GetSnapshots
+	(*UpdateSnapshot)(nil),         // 52: handoffdb.UpdateSnapshot
+	(*SnapshotCatalog)(nil),        // 53: handoffdb.SnapshotCatalog
+	(*ResumePartition)(nil),        // 54: handoffdb.ResumePartition
+	(*AbandonVoters)(nil),          // 55: handoffdb.AbandonVoters
+	(*ListIncomplete)(nil),         // 56: handoffdb.ListIncomplete
+	(*AcceptLoss)(nil),             // 57: handoffdb.AcceptLoss
+	(*LockRecovery)(nil),           // 58: handoffdb.LockRecovery
+	(*Bootstrap)(nil),              // 59: handoffdb.Bootstrap
+	(*BackupTask)(nil),             // 60: handoffdb.BackupTask
+	(*RenewLease)(nil),             // 61: handoffdb.RenewLease
+	(*GetDigest)(nil),              // 62: handoffdb.GetDigest
+	(*Route)(nil),                  // 63: handoffdb.Route
+	(*Routes)(nil),                 // 64: handoffdb.Routes
+	(*NodeStatus)(nil),             // 65: handoffdb.NodeStatus
+	(*Diagnostics)(nil),            // 66: handoffdb.Diagnostics
+	(*TransactionInfo)(nil),        // 67: handoffdb.TransactionInfo
+	(*IncompleteTransactions)(nil), // 68: handoffdb.IncompleteTransactions
+	(*BootstrapState)(nil),         // 69: handoffdb.BootstrapState
+	(*CutReply)(nil),               // 70: handoffdb.CutReply
+	(*FeedCatalog)(nil),            // 71: handoffdb.FeedCatalog
+	(*ChangePages)(nil),            // 72: handoffdb.ChangePages
+	(*Fork)(nil),                   // 73: handoffdb.Fork
+	(*BackupTaskState)(nil),        // 74: handoffdb.BackupTaskState
+	(*ReplicaDigest)(nil),          // 75: handoffdb.ReplicaDigest
+	(*ClusterUpgrade)(nil),         // 76: handoffdb.ClusterUpgrade
+	(*ClusterPolicy)(nil),          // 77: handoffdb.ClusterPolicy
 }
 var file_client_proto_depIdxs = []int32{
 	16, // 0: handoffdb.Request.pin_range:type_name -> handoffdb.RangeRead
@@ -4704,69 +4733,71 @@ var file_client_proto_depIdxs = []int32{
 	45, // 21: handoffdb.Request.update_feed:type_name -> handoffdb.UpdateFeed
 	46, // 22: handoffdb.Request.sync_feeds:type_name -> handoffdb.SyncFeeds
 	47, // 23: handoffdb.Request.read_changes:type_name -> handoffdb.ReadChanges
-	48, // 24: handoffdb.Request.record_notice:type_name -> handoffdb.RecordNotice
-	49, // 25: handoffdb.Request.log_check:type_name -> handoffdb.LogCheck
-	50, // 26: handoffdb.Request.get_snapshots:type_name -> handoffdb.GetSnapshots
-	51, // 27: handoffdb.Request.update_snapshot:type_name -> handoffdb.UpdateSnapshot
-	52, // 28: handoffdb.Request.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
-	36, // 29: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
-	37, // 30: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
-	41, // 31: handoffdb.Request.drain:type_name -> handoffdb.Drain
-	38, // 32: handoffdb.Request.announce:type_name -> handoffdb.Announce
-	40, // 33: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
-	39, // 34: handoffdb.Request.leave:type_name -> handoffdb.Leave
-	53, // 35: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
-	54, // 36: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
-	55, // 37: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
-	56, // 38: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
-	57, // 39: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
-	58, // 40: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
-	59, // 41: handoffdb.Request.backup_task:type_name -> handoffdb.BackupTask
-	60, // 42: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
-	61, // 43: handoffdb.Request.get_digest:type_name -> handoffdb.GetDigest
-	11, // 44: handoffdb.Response.error:type_name -> handoffdb.Error
-	19, // 45: handoffdb.Response.result:type_name -> handoffdb.ReadResult
-	25, // 46: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
-	62, // 47: handoffdb.Response.route:type_name -> handoffdb.Route
-	10, // 48: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
-	63, // 49: handoffdb.Response.routes:type_name -> handoffdb.Routes
-	64, // 50: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
-	65, // 51: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
-	66, // 52: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
-	67, // 53: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
-	68, // 54: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
-	69, // 55: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
-	70, // 56: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
-	52, // 57: handoffdb.Response.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	71, // 58: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
-	72, // 59: handoffdb.Response.backup_task_state:type_name -> handoffdb.BackupTaskState
-	8,  // 60: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
-	73, // 61: handoffdb.Response.digest:type_name -> handoffdb.ReplicaDigest
-	1,  // 62: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
-	62, // 63: handoffdb.Error.route:type_name -> handoffdb.Route
-	2,  // 64: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
-	3,  // 65: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
-	17, // 66: handoffdb.ReadResult.values:type_name -> handoffdb.Value
-	18, // 67: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
-	12, // 68: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
-	13, // 69: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
-	15, // 70: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
-	16, // 71: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
-	12, // 72: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
-	14, // 73: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
-	13, // 74: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
-	25, // 75: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
-	4,  // 76: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
-	5,  // 77: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
-	16, // 78: handoffdb.Read.range:type_name -> handoffdb.RangeRead
-	16, // 79: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
-	74, // 80: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
-	75, // 81: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	48, // 24: handoffdb.Request.check_forks:type_name -> handoffdb.CheckForks
+	49, // 25: handoffdb.Request.record_notice:type_name -> handoffdb.RecordNotice
+	50, // 26: handoffdb.Request.log_check:type_name -> handoffdb.LogCheck
+	51, // 27: handoffdb.Request.get_snapshots:type_name -> handoffdb.GetSnapshots
+	52, // 28: handoffdb.Request.update_snapshot:type_name -> handoffdb.UpdateSnapshot
+	53, // 29: handoffdb.Request.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
+	36, // 30: handoffdb.Request.get_routes:type_name -> handoffdb.GetRoutes
+	37, // 31: handoffdb.Request.get_node_status:type_name -> handoffdb.GetNodeStatus
+	41, // 32: handoffdb.Request.drain:type_name -> handoffdb.Drain
+	38, // 33: handoffdb.Request.announce:type_name -> handoffdb.Announce
+	40, // 34: handoffdb.Request.find_split_key:type_name -> handoffdb.FindSplitKey
+	39, // 35: handoffdb.Request.leave:type_name -> handoffdb.Leave
+	54, // 36: handoffdb.Request.resume_partition:type_name -> handoffdb.ResumePartition
+	55, // 37: handoffdb.Request.abandon_voters:type_name -> handoffdb.AbandonVoters
+	56, // 38: handoffdb.Request.list_incomplete:type_name -> handoffdb.ListIncomplete
+	57, // 39: handoffdb.Request.accept_loss:type_name -> handoffdb.AcceptLoss
+	58, // 40: handoffdb.Request.lock_recovery:type_name -> handoffdb.LockRecovery
+	59, // 41: handoffdb.Request.bootstrap:type_name -> handoffdb.Bootstrap
+	60, // 42: handoffdb.Request.backup_task:type_name -> handoffdb.BackupTask
+	61, // 43: handoffdb.Request.renew_lease:type_name -> handoffdb.RenewLease
+	62, // 44: handoffdb.Request.get_digest:type_name -> handoffdb.GetDigest
+	11, // 45: handoffdb.Response.error:type_name -> handoffdb.Error
+	19, // 46: handoffdb.Response.result:type_name -> handoffdb.ReadResult
+	25, // 47: handoffdb.Response.outcome:type_name -> handoffdb.Outcome
+	63, // 48: handoffdb.Response.route:type_name -> handoffdb.Route
+	10, // 49: handoffdb.Response.busy_key:type_name -> handoffdb.BusyKey
+	64, // 50: handoffdb.Response.routes:type_name -> handoffdb.Routes
+	65, // 51: handoffdb.Response.node_status:type_name -> handoffdb.NodeStatus
+	66, // 52: handoffdb.Response.diagnostics:type_name -> handoffdb.Diagnostics
+	67, // 53: handoffdb.Response.transactions:type_name -> handoffdb.TransactionInfo
+	68, // 54: handoffdb.Response.incomplete:type_name -> handoffdb.IncompleteTransactions
+	69, // 55: handoffdb.Response.bootstrap_state:type_name -> handoffdb.BootstrapState
+	70, // 56: handoffdb.Response.cut_reply:type_name -> handoffdb.CutReply
+	71, // 57: handoffdb.Response.feed_catalog:type_name -> handoffdb.FeedCatalog
+	53, // 58: handoffdb.Response.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	72, // 59: handoffdb.Response.change_pages:type_name -> handoffdb.ChangePages
+	73, // 60: handoffdb.Response.fork:type_name -> handoffdb.Fork
+	74, // 61: handoffdb.Response.backup_task_state:type_name -> handoffdb.BackupTaskState
+	8,  // 62: handoffdb.Response.expiry_bound:type_name -> handoffdb.ExpiryBound
+	75, // 63: handoffdb.Response.digest:type_name -> handoffdb.ReplicaDigest
+	1,  // 64: handoffdb.Error.code:type_name -> handoffdb.ErrorCode
+	63, // 65: handoffdb.Error.route:type_name -> handoffdb.Route
+	2,  // 66: handoffdb.Mutation.kind:type_name -> handoffdb.MutationKind
+	3,  // 67: handoffdb.Condition.kind:type_name -> handoffdb.ConditionKind
+	17, // 68: handoffdb.ReadResult.values:type_name -> handoffdb.Value
+	18, // 69: handoffdb.ReadResult.rows:type_name -> handoffdb.Row
+	12, // 70: handoffdb.Statement.header:type_name -> handoffdb.TransactionHeader
+	13, // 71: handoffdb.Statement.mutations:type_name -> handoffdb.Mutation
+	15, // 72: handoffdb.Statement.keys:type_name -> handoffdb.KeyRead
+	16, // 73: handoffdb.Statement.range:type_name -> handoffdb.RangeRead
+	12, // 74: handoffdb.Commit.header:type_name -> handoffdb.TransactionHeader
+	14, // 75: handoffdb.Commit.conditions:type_name -> handoffdb.Condition
+	13, // 76: handoffdb.Commit.mutations:type_name -> handoffdb.Mutation
+	25, // 77: handoffdb.Finish.outcome:type_name -> handoffdb.Outcome
+	4,  // 78: handoffdb.Outcome.state:type_name -> handoffdb.TransactionState
+	5,  // 79: handoffdb.Outcome.cause:type_name -> handoffdb.AbortCause
+	16, // 80: handoffdb.Read.range:type_name -> handoffdb.RangeRead
+	16, // 81: handoffdb.KeepAlive.span:type_name -> handoffdb.RangeRead
+	76, // 82: handoffdb.Announce.upgrade:type_name -> handoffdb.ClusterUpgrade
+	77, // 83: handoffdb.Announce.policy:type_name -> handoffdb.ClusterPolicy
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -4807,6 +4838,7 @@ func file_client_proto_init() {
 		(*Request_UpdateFeed)(nil),
 		(*Request_SyncFeeds)(nil),
 		(*Request_ReadChanges)(nil),
+		(*Request_CheckForks)(nil),
 		(*Request_RecordNotice)(nil),
 		(*Request_LogCheck)(nil),
 		(*Request_GetSnapshots)(nil),

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const (
 	MaxChangeQueries = 256
 	// MaxChangeBytes bounds the sum of their ChangeQuery.MaxBytes.
 	MaxChangeBytes = 2 << 20
+	// MaxCheckedForks bounds the IDs of one CheckForks.
+	MaxCheckedForks = 256
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
@@ -46,6 +49,12 @@ func (f *Feed) Validate() error {
 
 // GetBounds returns a descriptor with only the range of the feed.
 func (f *Feed) GetBounds() *Descriptor { return &Descriptor{Start: f.Start, End: f.End} }
+
+// IsOfArchive reports whether f is the feed of an archive.
+func (f *Feed) IsOfArchive() bool { return strings.HasPrefix(f.GetName(), ArchiveFeedPrefix) }
+
+// IsUnchecked reports whether f is a fork since which the archive has not compared its destination with the feed.
+func (f *Fork) IsUnchecked() bool { return f.GetUncheckedAfter() != 0 }
 
 // FindByName returns the feed with name, or nil.
 func (c *FeedCatalog) FindByName(name string) *Feed {

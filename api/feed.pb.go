@@ -891,8 +891,8 @@ type ChangePage struct {
 	// Set if resolved or truncated. If expired, the lowest position that the partition can serve.
 	NextPosition *ChangePosition `protobuf:"bytes,3,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
 	ParentId     uint64          `protobuf:"varint,4,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
-	// Spans the partition's gaps in which the reader may have received commits that the partition has lost.
-	Gap           *ClockGap `protobuf:"bytes,5,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The latest of the partition. Set only for the feed of an archive.
+	Fork          *Fork `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,37 +955,39 @@ func (x *ChangePage) GetParentId() uint64 {
 	return 0
 }
 
-func (x *ChangePage) GetGap() *ClockGap {
+func (x *ChangePage) GetFork() *Fork {
 	if x != nil {
-		return x.Gap
+		return x.Fork
 	}
 	return nil
 }
 
-// The timestamps in (start, end), which a new leader has skipped. If the replicas have returned to copies of
-// their volumes, the lost commits have these timestamps. Needs format version 5.
-type ClockGap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// A restart after which a partition may have lost commits, since its replicas cannot tell copies of their volumes
+// from the originals. Needs format version 5.
+type Fork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Set until a CheckForks names id. Up to this timestamp, no unchecked fork has changed the partition's commits.
+	UncheckedAfter int64 `protobuf:"varint,2,opt,name=unchecked_after,json=uncheckedAfter,proto3" json:"unchecked_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
-func (x *ClockGap) Reset() {
-	*x = ClockGap{}
+func (x *Fork) Reset() {
+	*x = Fork{}
 	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ClockGap) String() string {
+func (x *Fork) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ClockGap) ProtoMessage() {}
+func (*Fork) ProtoMessage() {}
 
-func (x *ClockGap) ProtoReflect() protoreflect.Message {
+func (x *Fork) ProtoReflect() protoreflect.Message {
 	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -997,23 +999,77 @@ func (x *ClockGap) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ClockGap.ProtoReflect.Descriptor instead.
-func (*ClockGap) Descriptor() ([]byte, []int) {
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ClockGap) GetStart() int64 {
+func (x *Fork) GetId() uint64 {
 	if x != nil {
-		return x.Start
+		return x.Id
 	}
 	return 0
 }
 
-func (x *ClockGap) GetEnd() int64 {
+func (x *Fork) GetUncheckedAfter() int64 {
 	if x != nil {
-		return x.End
+		return x.UncheckedAfter
 	}
 	return 0
+}
+
+// To a user partition. Answered with its latest fork, and with its clock as timestamp. Needs format version 5.
+type CheckForks struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	FeedId uint64                 `protobuf:"fixed64,1,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	// The forks since which the archive has compared its destination with the feed.
+	CheckedIds    []uint64 `protobuf:"fixed64,2,rep,packed,name=checked_ids,json=checkedIds,proto3" json:"checked_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckForks) Reset() {
+	*x = CheckForks{}
+	mi := &file_feed_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckForks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckForks) ProtoMessage() {}
+
+func (x *CheckForks) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckForks.ProtoReflect.Descriptor instead.
+func (*CheckForks) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckForks) GetFeedId() uint64 {
+	if x != nil {
+		return x.FeedId
+	}
+	return 0
+}
+
+func (x *CheckForks) GetCheckedIds() []uint64 {
+	if x != nil {
+		return x.CheckedIds
+	}
+	return nil
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1072,17 +1128,22 @@ const file_feed_proto_rawDesc = "" +
 	"\x05pages\x18\x01 \x03(\v2\x15.handoffdb.ChangePageR\x05pages\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x02 \x01(\rR\tloopCount\x12\x1b\n" +
-	"\tmax_clock\x18\x03 \x01(\x03R\bmaxClock\"\xdf\x01\n" +
+	"\tmax_clock\x18\x03 \x01(\x03R\bmaxClock\"\xdd\x01\n" +
 	"\n" +
 	"ChangePage\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.handoffdb.ChangePageStatusR\x06status\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12>\n" +
 	"\rnext_position\x18\x03 \x01(\v2\x19.handoffdb.ChangePositionR\fnextPosition\x12\x1b\n" +
-	"\tparent_id\x18\x04 \x01(\x04R\bparentId\x12%\n" +
-	"\x03gap\x18\x05 \x01(\v2\x13.handoffdb.ClockGapR\x03gap\"2\n" +
-	"\bClockGap\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end*T\n" +
+	"\tparent_id\x18\x04 \x01(\x04R\bparentId\x12#\n" +
+	"\x04fork\x18\x05 \x01(\v2\x0f.handoffdb.ForkR\x04fork\"?\n" +
+	"\x04Fork\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x0funchecked_after\x18\x02 \x01(\x03R\x0euncheckedAfter\"F\n" +
+	"\n" +
+	"CheckForks\x12\x17\n" +
+	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x1f\n" +
+	"\vchecked_ids\x18\x02 \x03(\x06R\n" +
+	"checkedIds*T\n" +
 	"\tFeedState\x12\x17\n" +
 	"\x13FEED_STATE_CREATING\x10\x00\x12\x15\n" +
 	"\x11FEED_STATE_ACTIVE\x10\x01\x12\x17\n" +
@@ -1111,7 +1172,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_feed_proto_goTypes = []any{
 	(FeedState)(0),         // 0: handoffdb.FeedState
 	(ChangePageStatus)(0),  // 1: handoffdb.ChangePageStatus
@@ -1126,7 +1187,8 @@ var file_feed_proto_goTypes = []any{
 	(*ChangeQuery)(nil),    // 10: handoffdb.ChangeQuery
 	(*ChangePages)(nil),    // 11: handoffdb.ChangePages
 	(*ChangePage)(nil),     // 12: handoffdb.ChangePage
-	(*ClockGap)(nil),       // 13: handoffdb.ClockGap
+	(*Fork)(nil),           // 13: handoffdb.Fork
+	(*CheckForks)(nil),     // 14: handoffdb.CheckForks
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: handoffdb.Feed.state:type_name -> handoffdb.FeedState
@@ -1139,7 +1201,7 @@ var file_feed_proto_depIdxs = []int32{
 	12, // 7: handoffdb.ChangePages.pages:type_name -> handoffdb.ChangePage
 	1,  // 8: handoffdb.ChangePage.status:type_name -> handoffdb.ChangePageStatus
 	8,  // 9: handoffdb.ChangePage.next_position:type_name -> handoffdb.ChangePosition
-	13, // 10: handoffdb.ChangePage.gap:type_name -> handoffdb.ClockGap
+	13, // 10: handoffdb.ChangePage.fork:type_name -> handoffdb.Fork
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1164,7 +1226,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

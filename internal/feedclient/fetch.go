@@ -148,8 +148,8 @@ func (r *Reader) handleCall(ctx context.Context, batch *router.Batch, call *rout
 			continue
 		}
 		r.Router.ConfirmLeader(g.routes[index], call.GetNodeID())
-		if page.Gap != nil && r.HandleGap != nil {
-			if err := r.HandleGap(page.Gap); err != nil {
+		if r.HandleFork != nil {
+			if err := r.HandleFork(s.partitionID, page.Fork); err != nil {
 				return err
 			}
 		}

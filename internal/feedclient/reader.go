@@ -48,8 +48,8 @@ type Config struct {
 	BufferBytes int
 	// PollInterval, if not 0, replaces the default for the sources that have caught up.
 	PollInterval time.Duration
-	// HandleGap, if not nil, gets each api.ChangePage.Gap before any change of its page. Its error ends the Reader.
-	HandleGap func(*api.ClockGap) error
+	// HandleFork, if not nil, gets each api.ChangePage.Fork, also nil, before any change of its page. Its error ends the Reader.
+	HandleFork func(partitionID uint64, fork *api.Fork) error
 }
 
 // Reader merges the change logs of a key range. It is not safe for concurrent use.

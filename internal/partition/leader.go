@@ -76,7 +76,7 @@ type managerReplica struct {
 func newLeader(r *replica) *leader {
 	r.worker.activateReplica(r)
 	l := &leader{replica: r, worker: r.worker, term: r.log.Term, session: 1, consumptionTime: r.worker.loop.Now(), announcesCommit: true}
-	l.takeover.unservedTerms, l.takeover.commitIndex = slices.Clone(r.unservedTerms), r.log.Commit
+	l.takeover.unservedTerms = slices.Clone(r.unservedTerms)
 	l.proposals, l.caller = r.worker.batcher.NewQueue(r.markDirty), newPartitionCaller(r.worker, r.id, l.sendAfterCopies)
 	l.proposals.SetVoters(r.descriptor.Voters)
 	l.replicator = replication.NewReplicator(l, r.log, r.worker.sendWindows, r.markDirty)
@@ -106,7 +106,7 @@ func (l *leader) continueImport(manager *txn.Manager, chunks [][]byte) {
 		return
 	}
 	l.manager, l.importing = manager, nil
-	l.takeover, l.replica.consumed = takeover{hasServed: true, committedClock: l.takeover.committedClock}, nil
+	l.takeover, l.replica.consumed = takeover{hasServed: true}, nil
 	l.switcher.SetTransactions(manager)
 	l.manager.Start(&managerReplica{l, &l.caller, clusterView{l.worker.directory}}, chunks)
 	// The replica may have become idle while its own log was the last to sync.

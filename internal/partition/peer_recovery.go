@@ -3,47 +3,30 @@ package partition
 import (
 	"slices"
 
-	"github.com/handoffdb/handoffdb/internal/txn/service"
+	"github.com/handoffdb/handoffdb/api"
 )
 
-// peerRecoveries are the latest restarts of other replicas, whose disks may be old copies.
-type peerRecoveries struct {
-	service.PeerRecovery
-	// nodeIDs have recovered since the applied clock has been clock.
-	nodeIDs []uint64
-	clock   int64
+// HandlePeerRecovery implements rejoin.Target.
+func (r *replica) HandlePeerRecovery(uint64) {
+	r.peerRecoveryIndex = r.log.GetLastIndex()
+	if l := r.leader; l != nil && l.manager != nil {
+		l.manager.HandlePeerRecovery()
+	}
 }
 
-// HandlePeerRecovery implements rejoin.Target. A leader that was cut off or paused keeps its term if the others
-// lose all that they have done meanwhile. A quorum of voters that have kept running excludes that.
-func (r *replica) HandlePeerRecovery(nodeID uint64) {
-	recoveries, clock := &r.peerRecoveries, r.GetAppliedState().GetClock()
-	if recoveries.clock != clock {
-		*recoveries = peerRecoveries{clock: clock}
-	}
-	if recoveries.Time = r.worker.loop.Now(); !slices.Contains(recoveries.nodeIDs, nodeID) {
-		recoveries.nodeIDs = append(recoveries.nodeIDs, nodeID)
-	}
-	// The clock of any other replica may be far behind, as before the replay of its log.
-	if l := r.leader; l != nil && l.manager != nil {
-		if recoveries.LeaderClock = clock; !r.descriptor.HasQuorum(l.hasKeptRunning) {
-			l.manager.RecordClockGap()
+// ListRecoveryCounts implements service.RestartView.
+func (l *leader) ListRecoveryCounts() (counts []*api.ReplicaProgress) {
+	for _, entry := range l.replica.log.Progress {
+		if entry.RecoveryCount != 0 {
+			counts = append(counts, &api.ReplicaProgress{NodeId: entry.NodeId, RecoveryCount: entry.RecoveryCount})
 		}
 	}
+	return counts
 }
 
-func (l *leader) hasKeptRunning(voterID uint64) bool {
-	return voterID == l.worker.nodeID ||
-		l.worker.view[voterID].IsReachable && !l.getFollower(voterID).IsRecovering() && !slices.Contains(l.replica.peerRecoveries.nodeIDs, voterID)
-}
-
-// GetPeerRecovery implements txn.Replica. It discards the clock of a leader that another has replaced.
-func (l *leader) GetPeerRecovery() service.PeerRecovery {
-	r := l.replica
-	if r.election.GetPreviousLeaderID() != l.worker.nodeID {
-		r.peerRecoveries.LeaderClock = 0
-	}
-	recovery := r.peerRecoveries.PeerRecovery
-	recovery.CommittedClock, l.takeover.committedClock = l.takeover.committedClock, 0
-	return recovery
+// HasQuorumKeptRunning implements service.RestartView.
+func (l *leader) HasQuorumKeptRunning(restartedIDs []uint64) bool {
+	return l.replica.descriptor.HasQuorum(func(voterID uint64) bool {
+		return voterID == l.worker.nodeID || !slices.Contains(restartedIDs, voterID) && l.getFollower(voterID).GetMatchIndex() > l.replica.peerRecoveryIndex
+	})
 }

@@ -273,9 +273,6 @@ func (r *replica) applyEntry(entry raftlog.Entry) {
 	if isFirst || r.consumed != nil || len(r.unservedTerms) > 0 {
 		r.updateConsumedHandoff(decoded, isFirst)
 	}
-	if l := r.leader; l != nil && entry.Index == l.takeover.commitIndex+1 {
-		l.takeover.committedClock = r.state.State.Clock
-	}
 	effects := r.state.Apply(decoded, r.worker.loop.Now())
 	if effects.Timestamp != 0 {
 		r.commitCount++

@@ -39,7 +39,8 @@ type replica struct {
 	lagging  membership.LaggingVoters
 	// recoveryCounts is used only with five replicas.
 	recoveryCounts recoveryCountState
-	peerRecoveries peerRecoveries
+	// peerRecoveryIndex is the log's last one at the latest restart of another replica.
+	peerRecoveryIndex uint64
 	// receiveLag is that of a follower.
 	receiveLag receiveLag
 

@@ -26,10 +26,6 @@ type takeover struct {
 	isPending bool
 	tickCount int
 	hasServed bool
-	// commitIndex is the one that the replica knew at its election. committedClock is the clock at that entry, until
-	// the leader has read it.
-	commitIndex    uint64
-	committedClock int64
 }
 
 // updateConsumedHandoff precedes the apply of entry, which isFirst of its term or not.

@@ -114,7 +114,7 @@ func omitKeys(task *api.BackupTask) *api.BackupTask {
 // are: the steps between them hold rows, and their number grows with the backup. Nor are the
 // polls of a backup task or a replica check, or the progress of the archive.
 func isAudited(request *api.Request) bool {
-	if request.GetGetDigest() != nil {
+	if request.GetGetDigest() != nil || request.GetCheckForks() != nil && len(request.GetCheckForks().CheckedIds) == 0 {
 		return false
 	}
 	if task := request.GetBackupTask(); task != nil {

@@ -24,9 +24,13 @@ func (s *Server) prepareBackups() error {
 	s.backupTasks.Execute, s.backupTasks.GetTime = s.executeBackupTask, s.archiver.Clock.GetWallTime
 	s.archiver.NodeID, s.archiver.GetCluster, s.archiver.Logger = s.config.Node.Node.Id, s.consoleAdmin.get, s.logger
 	s.archiver.IsActive = func() bool {
-		return s.node.IsMetadataLeader() && format.IsActive(format.ChangeFeeds, s.node.GetFormatVersion())
+		return s.node.IsMetadataLeader() && s.isFeatureActive(format.ChangeFeeds)
 	}
 	return os.RemoveAll(s.directory.GetScratchPath())
+}
+
+func (s *Server) isFeatureActive(feature format.Feature) bool {
+	return format.IsActive(feature, s.node.GetFormatVersion())
 }
 
 func (s *Server) countCommits() uint64 {
@@ -71,10 +75,9 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 	}
 	identity := connections.Cluster.GetClusterIdentity()
 	if generationID := spec.GetCheckObjects(); generationID != 0 {
-		checker := archiver.ObjectChecker{Cluster: connections.Cluster, Logger: s.logger, OpenDestination: func(ctx context.Context) (*archive.Archive, error) {
+		checker := archiver.ObjectChecker{Cluster: connections.Cluster, Logger: s.logger, IsActive: s.isFeatureActive, OpenDestination: func(ctx context.Context) (*archive.Archive, error) {
 			return archive.OpenInUse(ctx, spec.Location, scratchPath, identity)
 		}}
-		checker.IsActive = func(feature format.Feature) bool { return format.IsActive(feature, s.node.GetFormatVersion()) }
 		return checker.ExecuteTask(ctx, generationID, report)
 	}
 	openDestination := archive.OpenForWriting
@@ -93,14 +96,15 @@ func (s *Server) executeBackupTask(ctx context.Context, spec *api.BackupTaskSpec
 	case *api.BackupTaskSpec_Log:
 		return archiver.ExecuteLogTask(ctx, connections.Cluster, destination, kind.Log, report)
 	case *api.BackupTaskSpec_Base:
-		copier := archiver.BaseCopier{Cluster: connections.Cluster, Database: connections.Database, Destination: destination, CountCommits: s.countCommits}
+		copier := archiver.BaseCopier{Cluster: connections.Cluster, Database: connections.Database, Destination: destination, CountCommits: s.countCommits, IsActive: s.isFeatureActive}
 		return copier.ExecuteTask(ctx, kind.Base, report)
 	case *api.BackupTaskSpec_PruneBefore:
 		return destination.DeleteGenerationsBefore(ctx, &api.CompleteBase{GenerationId: kind.PruneBefore})
 	case *api.BackupTaskSpec_Prune:
 		return destination.DeleteGenerationsBefore(ctx, kind.Prune)
 	case *api.BackupTaskSpec_CheckHistory:
-		return archiver.ExecuteHistoryCheck(ctx, connections.Cluster, destination, kind.CheckHistory, spec.ChecksGaps)
+		checker := archiver.HistoryChecker{Cluster: connections.Cluster, Destination: destination, IsActive: s.isFeatureActive}
+		return checker.ExecuteTask(ctx, kind.CheckHistory, spec.ChecksForks)
 	}
 	return errors.New("task has no known kind")
 }

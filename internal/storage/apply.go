@@ -105,8 +105,10 @@ func (p *Partition) Apply(entry Entry, now time.Duration) (effects Effects) {
 		p.Changes.ApplyCatalog(body.SyncFeeds.Catalog)
 	case *logpb.Command_TrimChanges:
 		p.Changes.ApplyTrim(body.TrimChanges)
-	case *logpb.Command_ClockGap:
-		p.Changes.AddGap(body.ClockGap)
+	case *logpb.Command_FeedCheckpoint:
+		p.Changes.ApplyCheckpoint(body.FeedCheckpoint)
+	case *logpb.Command_CheckForks:
+		p.Changes.ApplyForkCheck(body.CheckForks)
 	case *logpb.Command_SnapshotCatalog:
 		p.State.SnapshotCatalog = body.SnapshotCatalog
 	case *logpb.Command_SyncSnapshots:

@@ -29,8 +29,8 @@ func AdvanceClock(clock int64, command *logpb.Command) int64 {
 		return max(clock, body.Cut.Timestamp)
 	case *logpb.Command_SyncFeeds:
 		return max(clock, body.SyncFeeds.MinClock)
-	case *logpb.Command_ClockGap:
-		return max(clock, body.ClockGap.End)
+	case *logpb.Command_FeedCheckpoint:
+		return max(clock, body.FeedCheckpoint.MinClock)
 	case *logpb.Command_AdvanceClock:
 		return max(clock, body.AdvanceClock)
 	}

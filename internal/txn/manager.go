@@ -136,7 +136,7 @@ func (m *Manager) initialize(partition *storage.Partition, locks *lock.Table[*tr
 // a prefix of them.
 func (m *Manager) Start(replica Replica, handoff [][]byte) {
 	m.startServices(replica)
-	m.feeds.RecordGapAtStart(replica.GetPeerRecovery())
+	m.feeds.RecordForkAtStart()
 	for _, chunk := range handoff[m.importedCount:] {
 		m.ImportChunk(chunk)
 	}
@@ -217,8 +217,8 @@ func (m *Manager) Tick() (isBusy bool) {
 	return isBusy || m.resolver.HasSubscriptions() || m.transactions.Len()+m.ended.countIDs()+len(m.readOnly.commits)+len(m.queues.queuesByKey) > 0
 }
 
-// RecordClockGap is for a serving leader whose other voters may have returned to copies of their volumes.
-func (m *Manager) RecordClockGap() { m.feeds.RecordGap() }
+// HandlePeerRecovery precedes the first acknowledgement of another replica after its restart.
+func (m *Manager) HandlePeerRecovery() { m.feeds.HandlePeerRecovery() }
 
 // GetOpenCount returns the number of transactions with a context that is not aborted.
 func (m *Manager) GetOpenCount() int { return m.transactions.Len() - m.transactions.abortedCount }

@@ -14,9 +14,8 @@ type Replica interface {
 	service.Proposer
 	service.PartitionCaller
 	service.ClusterView
+	service.RestartView
 	LoadView
-	// GetPeerRecovery has the Time 0 if no other replica has restarted during this process.
-	GetPeerRecovery() service.PeerRecovery
 }
 
 // LoadView reports the shortages for which a Manager refuses or delays requests.

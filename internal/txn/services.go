@@ -42,7 +42,7 @@ func (m *Manager) startServices(replica Replica) {
 	m.reader = reader{leader: leader, locks: m.locks, calls: m, waitingReads: waitingReads, records: m.records, resolver: m.resolver, restore: m.restore}
 
 	m.feeds = feed.NewService(leader, feed.Dependencies{
-		Cluster: replica, Registry: &m.Feeds, LimitTimestamp: m.snapshots.LimitTimestamp, IsDiskFull: m.disk.hasLastingShortage,
+		Restarts: replica, Cluster: replica, Registry: &m.Feeds, LimitTimestamp: m.snapshots.LimitTimestamp, IsDiskFull: m.disk.hasLastingShortage,
 	})
 
 	m.handlers = [requests.HandlerCount]func(Call){

@@ -5,8 +5,8 @@ package format
 // ChangeFeeds adds the catalog of feeds, change logs and their log entries.
 const ChangeFeeds Feature = 4
 
-// ClockGaps adds the log entry with which a new leader records an api.ClockGap.
-const ClockGaps Feature = 5
+// Forks adds the request and the log entries with which a partition records an api.Fork, and an archive checks it.
+const Forks Feature = 5
 
 // PieceReferences makes every base copy of an archive name its pieces in a listing.
 const PieceReferences Feature = 5

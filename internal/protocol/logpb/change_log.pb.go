@@ -40,10 +40,10 @@ type ChangeLogState struct {
 	ParentTimestamp int64  `protobuf:"varint,7,opt,name=parent_timestamp,json=parentTimestamp,proto3" json:"parent_timestamp,omitempty"`
 	// The partition's own splits above trimmed_timestamp, oldest first.
 	Splits []*ChangeLogSplit `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
-	// Oldest first. Needs format version 5.
-	Gaps          []*api.ClockGap `protobuf:"bytes,9,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of the latest FeedCheckpoint. A child of a split has none.
+	RecoveryCounts []*api.ReplicaProgress `protobuf:"bytes,9,rep,name=recovery_counts,json=recoveryCounts,proto3" json:"recovery_counts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeLogState) Reset() {
@@ -132,9 +132,9 @@ func (x *ChangeLogState) GetSplits() []*ChangeLogSplit {
 	return nil
 }
 
-func (x *ChangeLogState) GetGaps() []*api.ClockGap {
+func (x *ChangeLogState) GetRecoveryCounts() []*api.ReplicaProgress {
 	if x != nil {
-		return x.Gaps
+		return x.RecoveryCounts
 	}
 	return nil
 }
@@ -145,10 +145,13 @@ type FeedRegistration struct {
 	// The clock at the registration. The changes above it are logged.
 	StartTimestamp int64 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	// If not RESOLVED, the answer to a query above end_timestamp.
-	EndStatus     api.ChangePageStatus `protobuf:"varint,3,opt,name=end_status,json=endStatus,proto3,enum=handoffdb.ChangePageStatus" json:"end_status,omitempty"`
-	EndTimestamp  int64                `protobuf:"varint,4,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndStatus    api.ChangePageStatus `protobuf:"varint,3,opt,name=end_status,json=endStatus,proto3,enum=handoffdb.ChangePageStatus" json:"end_status,omitempty"`
+	EndTimestamp int64                `protobuf:"varint,4,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	// The highest FeedCheckpoint.timestamp, or 0. Only the feed of an archive has it, and a fork.
+	CheckpointTimestamp int64     `protobuf:"varint,5,opt,name=checkpoint_timestamp,json=checkpointTimestamp,proto3" json:"checkpoint_timestamp,omitempty"`
+	Fork                *api.Fork `protobuf:"bytes,6,opt,name=fork,proto3" json:"fork,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FeedRegistration) Reset() {
@@ -209,6 +212,101 @@ func (x *FeedRegistration) GetEndTimestamp() int64 {
 	return 0
 }
 
+func (x *FeedRegistration) GetCheckpointTimestamp() int64 {
+	if x != nil {
+		return x.CheckpointTimestamp
+	}
+	return 0
+}
+
+func (x *FeedRegistration) GetFork() *api.Fork {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
+}
+
+// Bounds the start of the next Fork. Needs format version 5.
+type FeedCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition advances its clock to this timestamp.
+	MinClock int64 `protobuf:"varint,1,opt,name=min_clock,json=minClock,proto3" json:"min_clock,omitempty"`
+	// The restarts that have not lost a commit, or that this fork or an earlier one covers. No held_index is set.
+	RecoveryCounts []*api.ReplicaProgress `protobuf:"bytes,2,rep,name=recovery_counts,json=recoveryCounts,proto3" json:"recovery_counts,omitempty"`
+	// The commits of feed_id up to timestamp were applied before the leader had learned of any other restart.
+	FeedId    uint64 `protobuf:"fixed64,3,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	Timestamp int64  `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// If not 0, the feeds of all archives get a Fork with this ID.
+	ForkId        uint64 `protobuf:"fixed64,5,opt,name=fork_id,json=forkId,proto3" json:"fork_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedCheckpoint) Reset() {
+	*x = FeedCheckpoint{}
+	mi := &file_logpb_change_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedCheckpoint) ProtoMessage() {}
+
+func (x *FeedCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_change_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedCheckpoint.ProtoReflect.Descriptor instead.
+func (*FeedCheckpoint) Descriptor() ([]byte, []int) {
+	return file_logpb_change_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FeedCheckpoint) GetMinClock() int64 {
+	if x != nil {
+		return x.MinClock
+	}
+	return 0
+}
+
+func (x *FeedCheckpoint) GetRecoveryCounts() []*api.ReplicaProgress {
+	if x != nil {
+		return x.RecoveryCounts
+	}
+	return nil
+}
+
+func (x *FeedCheckpoint) GetFeedId() uint64 {
+	if x != nil {
+		return x.FeedId
+	}
+	return 0
+}
+
+func (x *FeedCheckpoint) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *FeedCheckpoint) GetForkId() uint64 {
+	if x != nil {
+		return x.ForkId
+	}
+	return 0
+}
+
 // The unit of trimming: the changes that were logged while the partition's clock was in [first_clock, last_clock].
 type ChangeSegment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +319,7 @@ type ChangeSegment struct {
 
 func (x *ChangeSegment) Reset() {
 	*x = ChangeSegment{}
-	mi := &file_logpb_change_log_proto_msgTypes[2]
+	mi := &file_logpb_change_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +331,7 @@ func (x *ChangeSegment) String() string {
 func (*ChangeSegment) ProtoMessage() {}
 
 func (x *ChangeSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_change_log_proto_msgTypes[2]
+	mi := &file_logpb_change_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +344,7 @@ func (x *ChangeSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSegment.ProtoReflect.Descriptor instead.
 func (*ChangeSegment) Descriptor() ([]byte, []int) {
-	return file_logpb_change_log_proto_rawDescGZIP(), []int{2}
+	return file_logpb_change_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChangeSegment) GetFirstClock() int64 {
@@ -281,7 +379,7 @@ type ChangeLogSplit struct {
 
 func (x *ChangeLogSplit) Reset() {
 	*x = ChangeLogSplit{}
-	mi := &file_logpb_change_log_proto_msgTypes[3]
+	mi := &file_logpb_change_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +391,7 @@ func (x *ChangeLogSplit) String() string {
 func (*ChangeLogSplit) ProtoMessage() {}
 
 func (x *ChangeLogSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_change_log_proto_msgTypes[3]
+	mi := &file_logpb_change_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +404,7 @@ func (x *ChangeLogSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLogSplit.ProtoReflect.Descriptor instead.
 func (*ChangeLogSplit) Descriptor() ([]byte, []int) {
-	return file_logpb_change_log_proto_rawDescGZIP(), []int{3}
+	return file_logpb_change_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeLogSplit) GetTimestamp() int64 {
@@ -327,8 +425,8 @@ var File_logpb_change_log_proto protoreflect.FileDescriptor
 
 const file_logpb_change_log_proto_rawDesc = "" +
 	"\n" +
-	"\x16logpb/change_log.proto\x12\thandoffdb\x1a\n" +
-	"feed.proto\"\x98\x03\n" +
+	"\x16logpb/change_log.proto\x12\thandoffdb\x1a\rcluster.proto\x1a\n" +
+	"feed.proto\"\xb4\x03\n" +
 	"\x0eChangeLogState\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x121\n" +
 	"\x05feeds\x18\x02 \x03(\v2\x1b.handoffdb.FeedRegistrationR\x05feeds\x12#\n" +
@@ -337,14 +435,22 @@ const file_logpb_change_log_proto_rawDesc = "" +
 	"\bsegments\x18\x05 \x03(\v2\x18.handoffdb.ChangeSegmentR\bsegments\x12\x1b\n" +
 	"\tparent_id\x18\x06 \x01(\x04R\bparentId\x12)\n" +
 	"\x10parent_timestamp\x18\a \x01(\x03R\x0fparentTimestamp\x121\n" +
-	"\x06splits\x18\b \x03(\v2\x19.handoffdb.ChangeLogSplitR\x06splits\x12'\n" +
-	"\x04gaps\x18\t \x03(\v2\x13.handoffdb.ClockGapR\x04gaps\"\xc1\x01\n" +
+	"\x06splits\x18\b \x03(\v2\x19.handoffdb.ChangeLogSplitR\x06splits\x12C\n" +
+	"\x0frecovery_counts\x18\t \x03(\v2\x1a.handoffdb.ReplicaProgressR\x0erecoveryCounts\"\x99\x02\n" +
 	"\x10FeedRegistration\x12#\n" +
 	"\x04feed\x18\x01 \x01(\v2\x0f.handoffdb.FeedR\x04feed\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x03R\x0estartTimestamp\x12:\n" +
 	"\n" +
 	"end_status\x18\x03 \x01(\x0e2\x1b.handoffdb.ChangePageStatusR\tendStatus\x12#\n" +
-	"\rend_timestamp\x18\x04 \x01(\x03R\fendTimestamp\"n\n" +
+	"\rend_timestamp\x18\x04 \x01(\x03R\fendTimestamp\x121\n" +
+	"\x14checkpoint_timestamp\x18\x05 \x01(\x03R\x13checkpointTimestamp\x12#\n" +
+	"\x04fork\x18\x06 \x01(\v2\x0f.handoffdb.ForkR\x04fork\"\xc2\x01\n" +
+	"\x0eFeedCheckpoint\x12\x1b\n" +
+	"\tmin_clock\x18\x01 \x01(\x03R\bminClock\x12C\n" +
+	"\x0frecovery_counts\x18\x02 \x03(\v2\x1a.handoffdb.ReplicaProgressR\x0erecoveryCounts\x12\x17\n" +
+	"\afeed_id\x18\x03 \x01(\x06R\x06feedId\x12\x1c\n" +
+	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\x12\x17\n" +
+	"\afork_id\x18\x05 \x01(\x06R\x06forkId\"n\n" +
 	"\rChangeSegment\x12\x1f\n" +
 	"\vfirst_clock\x18\x01 \x01(\x03R\n" +
 	"firstClock\x12\x1d\n" +
@@ -368,28 +474,32 @@ func file_logpb_change_log_proto_rawDescGZIP() []byte {
 	return file_logpb_change_log_proto_rawDescData
 }
 
-var file_logpb_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_logpb_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_logpb_change_log_proto_goTypes = []any{
-	(*ChangeLogState)(nil),    // 0: handoffdb.ChangeLogState
-	(*FeedRegistration)(nil),  // 1: handoffdb.FeedRegistration
-	(*ChangeSegment)(nil),     // 2: handoffdb.ChangeSegment
-	(*ChangeLogSplit)(nil),    // 3: handoffdb.ChangeLogSplit
-	(*api.ClockGap)(nil),      // 4: handoffdb.ClockGap
-	(*api.Feed)(nil),          // 5: handoffdb.Feed
-	(api.ChangePageStatus)(0), // 6: handoffdb.ChangePageStatus
+	(*ChangeLogState)(nil),      // 0: handoffdb.ChangeLogState
+	(*FeedRegistration)(nil),    // 1: handoffdb.FeedRegistration
+	(*FeedCheckpoint)(nil),      // 2: handoffdb.FeedCheckpoint
+	(*ChangeSegment)(nil),       // 3: handoffdb.ChangeSegment
+	(*ChangeLogSplit)(nil),      // 4: handoffdb.ChangeLogSplit
+	(*api.ReplicaProgress)(nil), // 5: handoffdb.ReplicaProgress
+	(*api.Feed)(nil),            // 6: handoffdb.Feed
+	(api.ChangePageStatus)(0),   // 7: handoffdb.ChangePageStatus
+	(*api.Fork)(nil),            // 8: handoffdb.Fork
 }
 var file_logpb_change_log_proto_depIdxs = []int32{
 	1, // 0: handoffdb.ChangeLogState.feeds:type_name -> handoffdb.FeedRegistration
-	2, // 1: handoffdb.ChangeLogState.segments:type_name -> handoffdb.ChangeSegment
-	3, // 2: handoffdb.ChangeLogState.splits:type_name -> handoffdb.ChangeLogSplit
-	4, // 3: handoffdb.ChangeLogState.gaps:type_name -> handoffdb.ClockGap
-	5, // 4: handoffdb.FeedRegistration.feed:type_name -> handoffdb.Feed
-	6, // 5: handoffdb.FeedRegistration.end_status:type_name -> handoffdb.ChangePageStatus
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 1: handoffdb.ChangeLogState.segments:type_name -> handoffdb.ChangeSegment
+	4, // 2: handoffdb.ChangeLogState.splits:type_name -> handoffdb.ChangeLogSplit
+	5, // 3: handoffdb.ChangeLogState.recovery_counts:type_name -> handoffdb.ReplicaProgress
+	6, // 4: handoffdb.FeedRegistration.feed:type_name -> handoffdb.Feed
+	7, // 5: handoffdb.FeedRegistration.end_status:type_name -> handoffdb.ChangePageStatus
+	8, // 6: handoffdb.FeedRegistration.fork:type_name -> handoffdb.Fork
+	5, // 7: handoffdb.FeedCheckpoint.recovery_counts:type_name -> handoffdb.ReplicaProgress
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_logpb_change_log_proto_init() }
@@ -403,7 +513,7 @@ func file_logpb_change_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_change_log_proto_rawDesc), len(file_logpb_change_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -106,7 +106,8 @@ type Command struct {
 	//	*Command_FeedCatalog
 	//	*Command_SyncFeeds
 	//	*Command_TrimChanges
-	//	*Command_ClockGap
+	//	*Command_FeedCheckpoint
+	//	*Command_CheckForks
 	//	*Command_CheckId
 	//	*Command_SnapshotCatalog
 	//	*Command_SyncSnapshots
@@ -380,10 +381,19 @@ func (x *Command) GetTrimChanges() int64 {
 	return 0
 }
 
-func (x *Command) GetClockGap() *api.ClockGap {
+func (x *Command) GetFeedCheckpoint() *FeedCheckpoint {
 	if x != nil {
-		if x, ok := x.Body.(*Command_ClockGap); ok {
-			return x.ClockGap
+		if x, ok := x.Body.(*Command_FeedCheckpoint); ok {
+			return x.FeedCheckpoint
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCheckForks() *api.CheckForks {
+	if x != nil {
+		if x, ok := x.Body.(*Command_CheckForks); ok {
+			return x.CheckForks
 		}
 	}
 	return nil
@@ -552,9 +562,12 @@ type Command_TrimChanges struct {
 	TrimChanges int64 `protobuf:"varint,512,opt,name=trim_changes,json=trimChanges,proto3,oneof"`
 }
 
-type Command_ClockGap struct {
-	// Advances the clock to its end, and adds it to ChangeLogState.gaps. Needs format version 5.
-	ClockGap *api.ClockGap `protobuf:"bytes,513,opt,name=clock_gap,json=clockGap,proto3,oneof"`
+type Command_FeedCheckpoint struct {
+	FeedCheckpoint *FeedCheckpoint `protobuf:"bytes,513,opt,name=feed_checkpoint,json=feedCheckpoint,proto3,oneof"`
+}
+
+type Command_CheckForks struct {
+	CheckForks *api.CheckForks `protobuf:"bytes,514,opt,name=check_forks,json=checkForks,proto3,oneof"`
 }
 
 type Command_CheckId struct {
@@ -626,7 +639,9 @@ func (*Command_SyncFeeds) isCommand_Body() {}
 
 func (*Command_TrimChanges) isCommand_Body() {}
 
-func (*Command_ClockGap) isCommand_Body() {}
+func (*Command_FeedCheckpoint) isCommand_Body() {}
+
+func (*Command_CheckForks) isCommand_Body() {}
 
 func (*Command_CheckId) isCommand_Body() {}
 
@@ -2593,7 +2608,7 @@ var File_logpb_log_proto protoreflect.FileDescriptor
 const file_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"\x0flogpb/log.proto\x12\thandoffdb\x1a\fclient.proto\x1a\rcluster.proto\x1a\tcut.proto\x1a\n" +
-	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xe2\f\n" +
+	"feed.proto\x1a\x14named_snapshot.proto\x1a\x16logpb/change_log.proto\x1a\rrestore.proto\"\xaf\r\n" +
 	"\aCommand\x126\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\x06commit\x128\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1c.handoffdb.TransactionRecordH\x00R\aprepare\x12+\n" +
@@ -2623,8 +2638,10 @@ const file_logpb_log_proto_rawDesc = "" +
 	"\ffeed_catalog\x18\xfe\x03 \x01(\v2\x16.handoffdb.FeedCatalogH\x00R\vfeedCatalog\x126\n" +
 	"\n" +
 	"sync_feeds\x18\xff\x03 \x01(\v2\x14.handoffdb.SyncFeedsH\x00R\tsyncFeeds\x12$\n" +
-	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChanges\x123\n" +
-	"\tclock_gap\x18\x81\x04 \x01(\v2\x13.handoffdb.ClockGapH\x00R\bclockGap\x12\x1c\n" +
+	"\ftrim_changes\x18\x80\x04 \x01(\x03H\x00R\vtrimChanges\x12E\n" +
+	"\x0ffeed_checkpoint\x18\x81\x04 \x01(\v2\x19.handoffdb.FeedCheckpointH\x00R\x0efeedCheckpoint\x129\n" +
+	"\vcheck_forks\x18\x82\x04 \x01(\v2\x15.handoffdb.CheckForksH\x00R\n" +
+	"checkForks\x12\x1c\n" +
 	"\bcheck_id\x18\x8a\x05 \x01(\x06H\x00R\acheckId\x12H\n" +
 	"\x10snapshot_catalog\x18\xa8\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\x0fsnapshotCatalog\x12D\n" +
 	"\x0esync_snapshots\x18\xa9\x05 \x01(\v2\x1a.handoffdb.SnapshotCatalogH\x00R\rsyncSnapshots\x12'\n" +
@@ -2866,16 +2883,17 @@ var file_logpb_log_proto_goTypes = []any{
 	(*api.CutRecord)(nil),         // 30: handoffdb.CutRecord
 	(*api.FeedCatalog)(nil),       // 31: handoffdb.FeedCatalog
 	(*api.SyncFeeds)(nil),         // 32: handoffdb.SyncFeeds
-	(*api.ClockGap)(nil),          // 33: handoffdb.ClockGap
-	(*api.SnapshotCatalog)(nil),   // 34: handoffdb.SnapshotCatalog
-	(*api.Mutation)(nil),          // 35: handoffdb.Mutation
-	(*api.TransactionHeader)(nil), // 36: handoffdb.TransactionHeader
-	(api.AbortCause)(0),           // 37: handoffdb.AbortCause
-	(*api.RangeRead)(nil),         // 38: handoffdb.RangeRead
-	(*api.Value)(nil),             // 39: handoffdb.Value
-	(*api.Descriptor)(nil),        // 40: handoffdb.Descriptor
-	(*ChangeLogState)(nil),        // 41: handoffdb.ChangeLogState
-	(*api.ReplicaProgress)(nil),   // 42: handoffdb.ReplicaProgress
+	(*FeedCheckpoint)(nil),        // 33: handoffdb.FeedCheckpoint
+	(*api.CheckForks)(nil),        // 34: handoffdb.CheckForks
+	(*api.SnapshotCatalog)(nil),   // 35: handoffdb.SnapshotCatalog
+	(*api.Mutation)(nil),          // 36: handoffdb.Mutation
+	(*api.TransactionHeader)(nil), // 37: handoffdb.TransactionHeader
+	(api.AbortCause)(0),           // 38: handoffdb.AbortCause
+	(*api.RangeRead)(nil),         // 39: handoffdb.RangeRead
+	(*api.Value)(nil),             // 40: handoffdb.Value
+	(*api.Descriptor)(nil),        // 41: handoffdb.Descriptor
+	(*ChangeLogState)(nil),        // 42: handoffdb.ChangeLogState
+	(*api.ReplicaProgress)(nil),   // 43: handoffdb.ReplicaProgress
 }
 var file_logpb_log_proto_depIdxs = []int32{
 	4,  // 0: handoffdb.Command.commit:type_name -> handoffdb.TransactionRecord
@@ -2897,46 +2915,47 @@ var file_logpb_log_proto_depIdxs = []int32{
 	16, // 16: handoffdb.Command.pin_opening:type_name -> handoffdb.PinOpening
 	31, // 17: handoffdb.Command.feed_catalog:type_name -> handoffdb.FeedCatalog
 	32, // 18: handoffdb.Command.sync_feeds:type_name -> handoffdb.SyncFeeds
-	33, // 19: handoffdb.Command.clock_gap:type_name -> handoffdb.ClockGap
-	34, // 20: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	34, // 21: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
-	2,  // 22: handoffdb.Command.temporary_abort:type_name -> handoffdb.TemporaryAbort
-	35, // 23: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
-	3,  // 24: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
-	36, // 25: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
-	35, // 26: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
-	3,  // 27: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
-	37, // 28: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
-	0,  // 29: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
-	38, // 30: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
-	5,  // 31: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
-	8,  // 32: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
-	7,  // 33: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
-	8,  // 34: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
-	25, // 35: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
-	39, // 36: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
-	27, // 37: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
-	27, // 38: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
-	40, // 39: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
-	13, // 40: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
-	15, // 41: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
-	12, // 42: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
-	29, // 43: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
-	20, // 44: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
-	20, // 45: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
-	19, // 46: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
-	31, // 47: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
-	41, // 48: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
-	34, // 49: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
-	34, // 50: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
-	21, // 51: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
-	42, // 52: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
-	22, // 53: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	33, // 19: handoffdb.Command.feed_checkpoint:type_name -> handoffdb.FeedCheckpoint
+	34, // 20: handoffdb.Command.check_forks:type_name -> handoffdb.CheckForks
+	35, // 21: handoffdb.Command.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	35, // 22: handoffdb.Command.sync_snapshots:type_name -> handoffdb.SnapshotCatalog
+	2,  // 23: handoffdb.Command.temporary_abort:type_name -> handoffdb.TemporaryAbort
+	36, // 24: handoffdb.TransactionRecord.writes:type_name -> handoffdb.Mutation
+	3,  // 25: handoffdb.TransactionRecord.locks:type_name -> handoffdb.Lock
+	37, // 26: handoffdb.TransactionContext.header:type_name -> handoffdb.TransactionHeader
+	36, // 27: handoffdb.TransactionContext.writes:type_name -> handoffdb.Mutation
+	3,  // 28: handoffdb.TransactionContext.locks:type_name -> handoffdb.Lock
+	38, // 29: handoffdb.TransactionContext.abort_cause:type_name -> handoffdb.AbortCause
+	0,  // 30: handoffdb.TransactionContext.progress:type_name -> handoffdb.RequestProgress
+	39, // 31: handoffdb.TransactionContext.deleted_page:type_name -> handoffdb.RangeRead
+	5,  // 32: handoffdb.TransactionContexts.contexts:type_name -> handoffdb.TransactionContext
+	8,  // 33: handoffdb.TransactionContexts.timers:type_name -> handoffdb.ContextTimers
+	7,  // 34: handoffdb.TransactionContexts.read_only_commits:type_name -> handoffdb.ReadOnlyCommit
+	8,  // 35: handoffdb.TransactionContexts.prepared_timers:type_name -> handoffdb.ContextTimers
+	25, // 36: handoffdb.KeptOutcomes.added:type_name -> handoffdb.Finish
+	40, // 37: handoffdb.UndoRecord.previous:type_name -> handoffdb.Value
+	27, // 38: handoffdb.SnapshotPin.pin:type_name -> handoffdb.Pin
+	27, // 39: handoffdb.PinTimers.pins:type_name -> handoffdb.Pin
+	41, // 40: handoffdb.PartitionState.partition:type_name -> handoffdb.Descriptor
+	13, // 41: handoffdb.PartitionState.owners:type_name -> handoffdb.IntentOwner
+	15, // 42: handoffdb.PartitionState.pins:type_name -> handoffdb.SnapshotPin
+	12, // 43: handoffdb.PartitionState.marks:type_name -> handoffdb.RetentionMark
+	29, // 44: handoffdb.PartitionState.restore:type_name -> handoffdb.RestoreState
+	20, // 45: handoffdb.PartitionState.history_points:type_name -> handoffdb.HistoryPoint
+	20, // 46: handoffdb.PartitionState.permanent_points:type_name -> handoffdb.HistoryPoint
+	19, // 47: handoffdb.PartitionState.last_split:type_name -> handoffdb.SplitPoint
+	31, // 48: handoffdb.PartitionState.feed_catalog:type_name -> handoffdb.FeedCatalog
+	42, // 49: handoffdb.PartitionState.change_log:type_name -> handoffdb.ChangeLogState
+	35, // 50: handoffdb.PartitionState.snapshot_catalog:type_name -> handoffdb.SnapshotCatalog
+	35, // 51: handoffdb.PartitionState.named_pins:type_name -> handoffdb.SnapshotCatalog
+	21, // 52: handoffdb.LogRecord.entries:type_name -> handoffdb.LogEntry
+	43, // 53: handoffdb.LogRecord.progress:type_name -> handoffdb.ReplicaProgress
+	22, // 54: handoffdb.LogBatch.records:type_name -> handoffdb.LogRecord
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_logpb_log_proto_init() }
@@ -2971,7 +2990,8 @@ func file_logpb_log_proto_init() {
 		(*Command_FeedCatalog)(nil),
 		(*Command_SyncFeeds)(nil),
 		(*Command_TrimChanges)(nil),
-		(*Command_ClockGap)(nil),
+		(*Command_FeedCheckpoint)(nil),
+		(*Command_CheckForks)(nil),
 		(*Command_CheckId)(nil),
 		(*Command_SnapshotCatalog)(nil),
 		(*Command_SyncSnapshots)(nil),

@@ -628,15 +628,15 @@ func (m *Command_TrimChanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
-func (m *Command_ClockGap) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_FeedCheckpoint) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_ClockGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_FeedCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ClockGap != nil {
-		size, err := m.ClockGap.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FeedCheckpoint != nil {
+		size, err := m.FeedCheckpoint.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -652,6 +652,33 @@ func (m *Command_ClockGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 		i--
 		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_CheckForks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_CheckForks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CheckForks != nil {
+		size, err := m.CheckForks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0x92
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0x92
 	}
 	return len(dAtA) - i, nil
 }
@@ -2854,14 +2881,28 @@ func (m *Command_TrimChanges) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.TrimChanges))
 	return n
 }
-func (m *Command_ClockGap) SizeVT() (n int) {
+func (m *Command_FeedCheckpoint) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ClockGap != nil {
-		l = m.ClockGap.SizeVT()
+	if m.FeedCheckpoint != nil {
+		l = m.FeedCheckpoint.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Command_CheckForks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CheckForks != nil {
+		l = m.CheckForks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -4542,7 +4583,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			m.Body = &Command_TrimChanges{TrimChanges: v}
 		case 513:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockGap", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedCheckpoint", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4569,16 +4610,57 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Command_ClockGap); ok {
-				if err := oneof.ClockGap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Command_FeedCheckpoint); ok {
+				if err := oneof.FeedCheckpoint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &api.ClockGap{}
+				v := &FeedCheckpoint{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Command_ClockGap{ClockGap: v}
+				m.Body = &Command_FeedCheckpoint{FeedCheckpoint: v}
+			}
+			iNdEx = postIndex
+		case 514:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckForks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_CheckForks); ok {
+				if err := oneof.CheckForks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &api.CheckForks{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_CheckForks{CheckForks: v}
 			}
 			iNdEx = postIndex
 		case 650:
@@ -10074,7 +10156,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Body = &Command_TrimChanges{TrimChanges: v}
 		case 513:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockGap", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedCheckpoint", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10101,16 +10183,57 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Command_ClockGap); ok {
-				if err := oneof.ClockGap.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Command_FeedCheckpoint); ok {
+				if err := oneof.FeedCheckpoint.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &api.ClockGap{}
+				v := &FeedCheckpoint{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Command_ClockGap{ClockGap: v}
+				m.Body = &Command_FeedCheckpoint{FeedCheckpoint: v}
+			}
+			iNdEx = postIndex
+		case 514:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckForks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_CheckForks); ok {
+				if err := oneof.CheckForks.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &api.CheckForks{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_CheckForks{CheckForks: v}
 			}
 			iNdEx = postIndex
 		case 650:

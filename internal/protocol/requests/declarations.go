@@ -28,6 +28,7 @@ var (
 	feedListingType    = Type{Handler: HandlerFeeds, Access: AccessInspect, classify: classifyBySize, validate: validateGetFeeds, IsListing: true, lateCopy: idempotent}
 	updateFeedType     = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyBySize, validate: validateUpdateFeed, IsListing: true, lateCopy: fencedBy("the ID of its feed")}
 	syncFeedsType      = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyAsBulk, validate: validateSyncFeeds, lateCopy: fencedBy("the version of its catalog")}
+	checkForksType     = Type{Handler: HandlerFeeds, Access: AccessAdminister, classify: classifyBySize, validate: validateCheckForks, lateCopy: fencedBy("the IDs of its forks")}
 	readChangesType    = Type{Handler: HandlerFeeds, Access: AccessRead, visitScope: visitReadChanges, classify: classifyBySize, validate: validateReadChanges, lateCopy: idempotent}
 
 	snapshotLookupType  = Type{Handler: HandlerSnapshotCatalog, Access: AccessRead, visitScope: visitNothing, classify: classifyBySize, validate: validateGetSnapshots, lateCopy: idempotent}
@@ -105,6 +106,8 @@ func Describe(request *api.Request) *Type {
 		return &updateFeedType
 	case *api.Request_SyncFeeds:
 		return &syncFeedsType
+	case *api.Request_CheckForks:
+		return &checkForksType
 	case *api.Request_ReadChanges:
 		return &readChangesType
 	case *api.Request_GetSnapshots:

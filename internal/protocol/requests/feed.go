@@ -51,6 +51,15 @@ func validateSyncFeeds(c requestCheck, request *api.Request) error {
 	return c.err
 }
 
+func validateCheckForks(c requestCheck, request *api.Request) error {
+	if request.GetCheckForks() == nil || c.partition.Id == api.MetadataPartitionID {
+		return errors.New("the check of forks needs a feed and a user partition")
+	}
+	c.checkKnownFields(request.GetCheckForks())
+	c.checkCount("checked forks", len(request.GetCheckForks().CheckedIds), api.MaxCheckedForks)
+	return c.err
+}
+
 func validateReadChanges(c requestCheck, request *api.Request) error {
 	queries, byteCount, progressCount := request.GetReadChanges().GetQueries(), 0, 0
 	for _, query := range queries {

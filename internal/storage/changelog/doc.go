@@ -31,7 +31,7 @@
 //
 // # Rollbacks
 //
-// Replicas cannot tell copies of their volumes from a restart. After a replica's restart, a leader therefore records
-// the timestamps that it skips, as an api.ClockGap. A reader that has received a commit in a gap may have read
-// a lost history.
+// Replicas cannot tell copies of their volumes from a restart. After restarts that may have lost commits, a leader
+// therefore gives the feed of an archive an api.Fork. It has a random ID, and stays unchecked until the archive names
+// that ID, so no clock decides who learns of it. It starts at the latest checkpoint that the remaining log has.
 package changelog

@@ -47,12 +47,18 @@ func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges)
 	var deferred []*Service
 	for _, query := range request.Queries {
 		queried := s.Registry.findServing(query.PartitionId)
-		if queried == nil || queried.isAdvancingClock || !queried.MayHaveFeed() || queried.leader.GetProposedClock() >= minClock {
+		if queried == nil || queried.isAdvancingClock || !queried.MayHaveFeed() {
 			continue
+		}
+		command := queried.planCheckpoint(request.FeedId, timestamp)
+		if command == nil && queried.leader.GetProposedClock() >= minClock {
+			continue
+		} else if command == nil {
+			command = &logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}
 		}
 		pendingCount++
 		queried.isAdvancingClock = true
-		queried.leader.Propose(&logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}, func(storage.Effects) {
+		queried.leader.Propose(command, func(storage.Effects) {
 			queried.isAdvancingClock = false
 			if pendingCount--; pendingCount == 0 {
 				startRead()
@@ -134,7 +140,7 @@ func (s *Service) listCommittedIntents(request *api.ReadChanges) map[int][]chang
 // openRead returns a function that must be called once, on any goroutine.
 func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Response) {
 	result, reads := &api.ChangePages{LoopCount: uint32(s.Registry.LoopCount)}, make([]*changelog.Read, len(request.Queries))
-	gaps := make([]*api.ClockGap, len(request.Queries))
+	forks := make([]*api.Fork, len(request.Queries))
 	intentsByIndex := s.listCommittedIntents(request)
 	for index, query := range request.Queries {
 		if queried := s.Registry.findServing(query.PartitionId); queried == s || queried != nil && queried.leader.Partition.Changes.HasFeed(request.FeedId) {
@@ -143,8 +149,8 @@ func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Resp
 			if intentsByIndex[index] == nil {
 				timestamp = min(timestamp, partition.GetResolvedTimestamp())
 			}
+			forks[index], timestamp = queried.describePage(request.FeedId, timestamp)
 			reads[index] = partition.Changes.OpenRead(request.FeedId, query, timestamp, intentsByIndex[index])
-			gaps[index] = queried.findGap(query.Position.GetTimestamp())
 			result.MaxClock = max(result.MaxClock, partition.State.Clock)
 		}
 	}
@@ -157,7 +163,7 @@ func (s *Service) openRead(request *api.ReadChanges) (readPages func() *api.Resp
 			} else {
 				result.Pages = append(result.Pages, read.ReadPage(source))
 			}
-			result.Pages[index].Gap = gaps[index]
+			result.Pages[index].Fork = forks[index]
 		}
 		return &api.Response{ChangePages: result}
 	}

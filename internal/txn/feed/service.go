@@ -42,6 +42,7 @@ type Registry struct {
 // Dependencies are what a Service uses besides its Leadership.
 type Dependencies struct {
 	Cluster  service.ClusterView
+	Restarts service.RestartView
 	Registry *Registry
 	// LimitTimestamp returns how far a client's timestamp may advance a clock now.
 	LimitTimestamp func(timestamp int64) int64
@@ -59,8 +60,8 @@ type Service struct {
 	proposedCatalog *api.FeedCatalog
 	// These describe the unapplied proposals.
 	pendingSyncCount, pendingUpdateCount int
-	pendingGaps                          []*api.ClockGap
 	isTrimming, isAdvancingClock         bool
+	forks                                forkState
 }
 
 // NewService returns the Service of leader.
@@ -99,6 +100,8 @@ func (s *Service) HandleCall(call service.Call) {
 		s.handleSyncFeeds(call, body.SyncFeeds)
 	case *api.Request_ReadChanges:
 		s.handleReadChanges(call, body.ReadChanges)
+	case *api.Request_CheckForks:
+		s.handleCheckForks(call, body.CheckForks)
 	default:
 		service.RejectUnhandled(call)
 	}

@@ -1,8 +1,6 @@
 package service
 
 import (
-	"time"
-
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -40,16 +38,14 @@ type PartitionCaller interface {
 	CallPartitionVia(partitionID, nodeID uint64, request *api.Request, answered func(response *api.Response, nodeID uint64))
 }
 
-// PeerRecovery is the latest restart of another replica of the partition, whose disk may be an old copy.
-type PeerRecovery struct {
-	// Time is when the local replica learned of it, on the clock of its loop.
-	Time time.Duration
-	// LeaderClock is the applied clock at Time if the local replica was serving and has succeeded itself, or 0.
-	// The entries that it had proposed without a quorum have advanced the clock since.
-	LeaderClock int64
-	// CommittedClock is that of the last entry which the leader knew to be committed at its election, or 0.
-	// A deposed leader may have proposed the later ones after a lost history.
-	CommittedClock int64
+// RestartView is what a leader knows of the restarts of its partition's replicas, whose disks may be old copies.
+type RestartView interface {
+	// ListRecoveryCounts returns new messages. A replica's count increases before its first vote or
+	// acknowledgement after a restart, and then exceeds those in the log.
+	ListRecoveryCounts() []*api.ReplicaProgress
+	// HasQuorumKeptRunning reports whether a quorum without restartedIDs has an entry that has followed the
+	// latest increase of a count.
+	HasQuorumKeptRunning(restartedIDs []uint64) bool
 }
 
 // ClusterView is what the node's directory holds, which may be outdated.

@@ -122,8 +122,8 @@ func (a *Archive) checkShards(ctx context.Context, generationID, start int64, sh
 	return nil
 }
 
-// HasLogReached reports whether a shard has a log object that ends at or above timestamp.
-func (a *Archive) HasLogReached(ctx context.Context, description *api.ArchiveGeneration, shard uint32, timestamp int64) (bool, error) {
+// GetLogEnd returns the highest timestamp at which a log object of shard ends, or the start of the generation.
+func (a *Archive) GetLogEnd(ctx context.Context, description *api.ArchiveGeneration, shard uint32) (int64, error) {
 	log, err := a.listLog(ctx, description.Id, shard, description.StartTimestamp)
-	return log.lastTimestamp >= timestamp, err
+	return log.lastTimestamp, err
 }

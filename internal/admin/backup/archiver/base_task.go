@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/feedclient"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 const (
@@ -31,6 +31,7 @@ type BaseCopier struct {
 	Destination *archive.Archive
 	// CountCommits returns how many transactions the node has committed or prepared as a leader.
 	CountCommits func() uint64
+	IsActive     func(format.Feature) bool
 }
 
 // ExecuteTask copies the remaining partitions of a shard, and writes its manifest.
@@ -60,27 +61,25 @@ func (c *BaseCopier) ExecuteTask(ctx context.Context, task *api.ArchiveBaseTask,
 		}
 		base.Pieces, base.NextKey, base.IsComplete = append(base.Pieces, piece), end, string(end) == string(bounds.End)
 		if base.IsComplete {
-			switch err := c.writeManifest(ctx, task, base); {
-			case errors.Is(err, errDiverged):
-				base.Pieces, base.NextKey, base.IsComplete = nil, bounds.Start, false
-			case err != nil:
-				return err
-			}
+			err = c.writeManifest(ctx, task, base)
+		} else {
+			_, err = c.checkPieces(ctx, task, base)
+		}
+		if err != nil {
+			return err
 		}
 		report(func(state *api.BackupTaskState) { state.Base = proto.CloneOf(base) })
 	}
 	return nil
 }
 
-// writeManifest waits for the log, whose digests let ExecuteHistoryCheck find a piece with commits of a lost history.
+// writeManifest waits for the log, whose digests let a HistoryChecker find a piece with commits of a lost history.
+// It writes nothing if base becomes incomplete.
 func (c *BaseCopier) writeManifest(ctx context.Context, task *api.ArchiveBaseTask, base *api.BaseCopy) error {
 	for interval := minLogPollInterval; ; interval = min(interval*5/4, maxLogPollInterval) {
-		if hasReached, err := c.Destination.HasLogReached(ctx, task.Generation, task.Shard, archive.GetBaseTimestamp(base)); err != nil {
+		if isChecked, err := c.checkPieces(ctx, task, base); err != nil || !base.IsComplete {
 			return err
-		} else if hasReached {
-			if err := c.checkPieces(ctx, task, base.Pieces); err != nil {
-				return err
-			}
+		} else if isChecked {
 			return c.Destination.WriteManifest(ctx, task.Shard, base)
 		}
 		if err := c.Cluster.GetRouter().Sleep(ctx, interval); err != nil {
@@ -89,31 +88,61 @@ func (c *BaseCopier) writeManifest(ctx context.Context, task *api.ArchiveBaseTas
 	}
 }
 
-// checkPieces returns errDiverged for a piece whose timestamp is in a gap. It may have lost commits that the log never read.
-func (c *BaseCopier) checkPieces(ctx context.Context, task *api.ArchiveBaseTask, pieces []*api.BasePiece) error {
-	for index, piece := range pieces {
-		config := newShardConfig(c.Cluster, task.Generation, task.Shard, piece.Timestamp, 0)
-		if config.Start = piece.Start; index+1 < len(pieces) {
-			config.End = pieces[index+1].Start
-		}
-		switch start, err := findGapStart(ctx, config); {
-		case start < piece.Timestamp:
-			return errDiverged
-		case err != nil && !errors.Is(err, feedclient.ErrExpired):
-			return err
-		}
+// checkPieces clears the ForkHash of the pieces that the log has reached without a fork. It removes the first one
+// with a fork from base, and all later ones, since it may have lost commits that the log never read.
+func (c *BaseCopier) checkPieces(ctx context.Context, task *api.ArchiveBaseTask, base *api.BaseCopy) (areAllLogged bool, err error) {
+	logEnd, err := c.Destination.GetLogEnd(ctx, task.Generation, task.Shard)
+	if err != nil {
+		return false, err
 	}
-	return nil
+	for index, piece := range base.Pieces {
+		if piece.Timestamp > logEnd {
+			return false, nil
+		} else if piece.ForkHash == 0 {
+			continue
+		}
+		end := base.NextKey
+		if index+1 < len(base.Pieces) {
+			end = base.Pieces[index+1].Start
+		}
+		switch forks, err := feedclient.GetForks(ctx, c.Cluster.GetRouter(), task.Generation.Feed.Id, piece.Start, end); {
+		case err != nil:
+			return false, err
+		case hashForks(forks) != piece.ForkHash:
+			base.Pieces, base.NextKey, base.IsComplete = base.Pieces[:index], piece.Start, false
+			return false, nil
+		case len(forks.UncheckedIDs) > 0:
+			// The log may be of a history that was lost before the snapshot.
+			return false, nil
+		}
+		piece.ForkHash = 0
+	}
+	return true, nil
+}
+
+// hashForks never returns 0.
+func hashForks(forks feedclient.Forks) (hash uint64) {
+	for _, id := range forks.IDs {
+		hash ^= id
+	}
+	return hash | 1
 }
 
 func (c *BaseCopier) writePiece(ctx context.Context, pacer *pacer, task *api.ArchiveBaseTask, start, end []byte) (*api.BasePiece, error) {
+	piece := &api.BasePiece{Start: start}
+	if c.IsActive(format.Forks) {
+		forks, err := feedclient.GetForks(ctx, c.Cluster.GetRouter(), task.Generation.Feed.Id, start, end)
+		if err != nil {
+			return nil, err
+		}
+		piece.ForkHash = hashForks(forks)
+	}
 	snapshot, err := c.Database.OpenSnapshot(ctx, start, end, client.WithTimeout(snapshotTimeout), client.WithRenewal())
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
-	piece := &api.BasePiece{Start: start, Timestamp: snapshot.GetTimestamp()}
-	if piece.Timestamp < task.Generation.StartTimestamp {
+	if piece.Timestamp = snapshot.GetTimestamp(); piece.Timestamp < task.Generation.StartTimestamp {
 		// Only an unsafe recovery turns a clock back. The log task then fails too.
 		return nil, fmt.Errorf("snapshot at key %.64q has the timestamp %d, before the start of the log, %d", start, piece.Timestamp, task.Generation.StartTimestamp)
 	}

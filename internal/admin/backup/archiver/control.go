@@ -43,7 +43,7 @@ func (c *Controller) Start(ctx context.Context, configure func(*api.ArchiveRecor
 		return err
 	}
 	// The Coordinator replaces the feed of an earlier archive.
-	if len(catalog.GetFeeds()) >= api.MaxFeedCount && !slices.ContainsFunc(catalog.Feeds, isArchiveFeed) {
+	if len(catalog.GetFeeds()) >= api.MaxFeedCount && !slices.ContainsFunc(catalog.Feeds, (*api.Feed).IsOfArchive) {
 		return fmt.Errorf(`the archive needs a feed, but the cluster has reached its limit of %d; see "handoffdb feed delete"`, api.MaxFeedCount)
 	}
 	location, record := &api.ArchiveLocation{Destination: c.Location.Destination, PublicKey: c.Location.PublicKey}, &api.ArchiveRecord{}

@@ -16,8 +16,9 @@
 //
 //   - Before a Coordinator starts any writer, the history check compares what the destination has above the stored
 //     progress with the feed. Other commits, or a later generation, end the feed as a loss of changes does.
-//   - A partition can also be rolled back alone, and then reports an api.ClockGap. A log task ends there, and
-//     continues once another history check has compared all shards from the start of their gaps.
+//   - A partition can also be rolled back alone, and then reports an api.Fork. All log tasks end, and continue once
+//     another history check has compared all shards from the start of their forks, and has marked those as checked.
+//     A base task copies a piece again if its partition has forked before the log has reached it.
 //   - The object check repeatedly lists what the progress relies on. A lost object starts a new generation, and
 //     no progress is stored while that check fails.
 //   - Generations are deleted only after a listing of the base copy that replaces them.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -24,8 +23,6 @@ const (
 )
 
 func newFeedName() string { return api.ArchiveFeedPrefix + rand.Text() }
-
-func isArchiveFeed(feed *api.Feed) bool { return strings.HasPrefix(feed.Name, api.ArchiveFeedPrefix) }
 
 // updateRecord applies change unless the record has another feed or generation than expected.
 func updateRecord(ctx context.Context, cluster *admin.Admin, expected *api.ArchiveRecord, change func(*api.ArchiveRecord)) error {
@@ -104,7 +101,7 @@ func deleteUnusedFeeds(ctx context.Context, cluster *admin.Admin) error {
 		err = cluster.ReadMessage(ctx, admin.ArchiveKey, record)
 	}
 	for _, feed := range catalog.GetFeeds() {
-		if err == nil && isArchiveFeed(feed) && feed.Name != record.FeedName {
+		if err == nil && feed.IsOfArchive() && feed.Name != record.FeedName {
 			if err = feedclient.DeleteFeed(ctx, cluster.GetRouter(), feed.Name); errors.Is(err, feedclient.ErrNotFound) {
 				err = nil
 			}

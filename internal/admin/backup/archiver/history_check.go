@@ -14,6 +14,7 @@ import (
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/tasks"
 	"github.com/handoffdb/handoffdb/internal/feedclient"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 // comparisonParallelism hides the latency of remote storage, since all shards wait for the check.
@@ -22,36 +23,59 @@ const comparisonParallelism = 32
 // errDiverged follows a rollback of the metadata partition, or of volumes.
 var errDiverged = errors.New("destination has a history that the cluster lacks")
 
-// ExecuteHistoryCheck returns a tasks.RefusalError unless all that the destination has above the stored progress
-// of a generation is also in the cluster's history. A log that continued otherwise would mix two histories.
-// With checksGaps, a shard's comparison begins at the earliest gap that contains its progress.
-func ExecuteHistoryCheck(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, generationID int64, checksGaps bool) error {
-	status, err := getStatusOfGeneration(ctx, cluster, generationID)
+// HistoryChecker compares the destination with the feed.
+type HistoryChecker struct {
+	Cluster     *admin.Admin
+	Destination *archive.Archive
+	IsActive    func(format.Feature) bool
+}
+
+// ExecuteTask returns a tasks.RefusalError unless all that the destination has above the stored progress of a
+// generation is also in the cluster's history. A log that continued otherwise would mix two histories.
+// With checksForks, a shard's comparison also covers its unchecked forks, which are then marked as checked.
+func (c *HistoryChecker) ExecuteTask(ctx context.Context, generationID int64, checksForks bool) error {
+	status, err := getStatusOfGeneration(ctx, c.Cluster, generationID)
 	if err != nil {
 		return err
 	}
-	if err := checkLastGeneration(ctx, cluster, destination, status.Record); err != nil {
+	if err := checkLastGeneration(ctx, c.Cluster, c.Destination, status.Record); err != nil {
 		return err
 	}
 	current := status.Record.Generation
-	starts := make([]int64, len(status.Shards))
-	err = checkShards(ctx, len(starts), func(ctx context.Context, shard uint32) (err error) {
-		if starts[shard] = status.Shards[shard].Timestamp; checksGaps {
-			if starts[shard], err = findGapStart(ctx, newShardConfig(cluster, current, shard, starts[shard], 0)); err != nil {
+	starts, forkIDs := make([]int64, len(status.Shards)), make([][]uint64, len(status.Shards))
+	err = checkShards(ctx, len(starts), func(ctx context.Context, shard uint32) error {
+		if starts[shard] = status.Shards[shard].Timestamp; checksForks {
+			forks, err := c.getForks(ctx, current, shard)
+			if err != nil {
 				return err
 			}
+			starts[shard], forkIDs[shard] = min(starts[shard], forks.UncheckedAfter), forks.UncheckedIDs
 		}
-		return compareShard(ctx, cluster, destination, current, shard, starts[shard])
+		return c.compareShard(ctx, current, shard, starts[shard])
 	})
+	if err == nil {
+		err = c.checkPredecessor(ctx, status, slices.Min(append(starts, current.StartTimestamp)))
+	}
 	if err != nil {
 		return err
 	}
-	return checkPredecessor(ctx, cluster, destination, status, slices.Min(append(starts, current.StartTimestamp)))
+	// No shard may continue before all have passed, or it could complete half of a lost payment.
+	return checkShards(ctx, len(starts), func(ctx context.Context, shard uint32) error {
+		defer activity.RecordStep(ctx)
+		bounds := archive.GetShardBounds(current, shard)
+		return feedclient.MarkForksChecked(ctx, c.Cluster.GetRouter(), current.Feed.Id, bounds.Start, bounds.End, forkIDs[shard])
+	})
+}
+
+func (c *HistoryChecker) getForks(ctx context.Context, generation *api.ArchiveGeneration, shard uint32) (feedclient.Forks, error) {
+	defer activity.RecordStep(ctx)
+	bounds := archive.GetShardBounds(generation, shard)
+	return feedclient.GetForks(ctx, c.Cluster.GetRouter(), generation.Feed.Id, bounds.Start, bounds.End)
 }
 
 // checkPredecessor compares the previous generation's log above start, since a restore reads that log to its end,
 // and the current base copy has its commits.
-func checkPredecessor(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, status *admin.BackupStatus, start int64) error {
+func (c *HistoryChecker) checkPredecessor(ctx context.Context, status *admin.BackupStatus, start int64) error {
 	current, predecessor := status.Record.Generation, status.Record.Predecessor
 	isContinued := predecessor.GetFeed().GetId() == current.Feed.Id
 	switch {
@@ -59,11 +83,11 @@ func checkPredecessor(ctx context.Context, cluster *admin.Admin, destination *ar
 		// A generation that has started has passed this check.
 		return nil
 	case start < current.StartTimestamp && (!isContinued || start < predecessor.StartTimestamp || status.HasCurrentBase()):
-		// The digests may be deleted. Without a rollback, the progress would have passed the gap by now.
+		// The digests may be deleted. Without a rollback, a checkpoint would have passed the generation's start by now.
 		return tasks.NewRefusal(fmt.Errorf("%w: a partition has returned to %s, before the start of generation %d", errDiverged, archive.FormatTimestamp(start), current.Id))
 	}
 	return checkShards(ctx, len(predecessor.ShardStarts), func(ctx context.Context, shard uint32) error {
-		return compareShard(ctx, cluster, destination, predecessor, shard, start)
+		return c.compareShard(ctx, predecessor, shard, start)
 	})
 }
 
@@ -98,13 +122,16 @@ func checkLastGeneration(ctx context.Context, cluster *admin.Admin, destination 
 }
 
 // compareShard reads the feed for each log object that ends above timestamp.
-func compareShard(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, generation *api.ArchiveGeneration, shard uint32, timestamp int64) error {
-	digests, err := destination.ListDigests(ctx, generation.Id, shard, timestamp)
+func (c *HistoryChecker) compareShard(ctx context.Context, generation *api.ArchiveGeneration, shard uint32, timestamp int64) error {
+	digests, err := c.Destination.ListDigests(ctx, generation.Id, shard, timestamp)
+	if err == nil && len(digests) > 0 {
+		err = c.checkClocks(ctx, generation, shard, digests[len(digests)-1].Until)
+	}
 	if err != nil {
 		return err
 	}
 	for _, stored := range digests {
-		reader, err := feedclient.NewReader(ctx, newShardConfig(cluster, generation, shard, stored.After, stored.Until))
+		reader, err := feedclient.NewReader(ctx, newShardConfig(c.Cluster, generation, shard, stored.After, stored.Until))
 		if err != nil {
 			return err
 		}
@@ -124,4 +151,18 @@ func compareShard(ctx context.Context, cluster *admin.Admin, destination *archiv
 		}
 	}
 	return nil
+}
+
+// checkClocks refuses a shard whose clocks are below the archived timestamp, if the comparison would otherwise wait
+// for the wall time to reach that. Only a rollback turns a clock back.
+func (c *HistoryChecker) checkClocks(ctx context.Context, generation *api.ArchiveGeneration, shard uint32, timestamp int64) error {
+	if timestamp <= c.Cluster.GetPlatform().GetWallTime()+int64(feedPollInterval) || !c.IsActive(format.Forks) {
+		return nil
+	}
+	forks, err := c.getForks(ctx, generation, shard)
+	if err == nil && forks.MinClock < timestamp {
+		return tasks.NewRefusal(fmt.Errorf("%w: shard %d of generation %d has reached %s, but one of its partitions is at %s",
+			errDiverged, shard, generation.Id, archive.FormatTimestamp(timestamp), archive.FormatTimestamp(forks.MinClock)))
+	}
+	return err
 }

@@ -24,22 +24,15 @@ const (
 	feedBufferBytes = 16 << 20
 )
 
-var errUncheckedGap = errors.New("feed has a gap that no history check has covered")
+var errFork = errors.New("feed has a fork that may follow changes which the task has read")
 
-// ExecuteLogTask returns a tasks.RefusalError once the feed has lost changes. At a gap that no history check has
-// covered, it reports the gap and returns nil.
+// ExecuteLogTask returns a tasks.RefusalError once the feed has lost changes. It returns nil at a fork.
 func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *archive.Archive, task *api.ArchiveLogTask, report tasks.ReportFunc) error {
 	if err := validateShard(task.Generation, task.Shard); err != nil {
 		return err
 	}
 	config := newShardConfig(cluster, task.Generation, task.Shard, task.Timestamp, math.MaxInt64)
-	config.HandleGap = func(gap *api.ClockGap) error {
-		if gap.End <= task.CheckedTimestamp {
-			return nil
-		}
-		report(func(state *api.BackupTaskState) { state.Gap = gap })
-		return errUncheckedGap
-	}
+	config.HandleFork = forkIDsByPartition{}.checkFork
 	reader, err := feedclient.NewReader(ctx, config)
 	for span := (&api.LogSpan{GenerationId: task.Generation.Id, Shard: task.Shard, After: task.Timestamp}); err == nil; span.After = span.Until {
 		var progress *api.ShardProgress
@@ -50,10 +43,22 @@ func ExecuteLogTask(ctx context.Context, cluster *admin.Admin, destination *arch
 			})
 		}
 	}
-	if errors.Is(err, errUncheckedGap) {
+	if errors.Is(err, errFork) {
 		return nil
 	}
 	return refuseIfFeedIsLost(err)
+}
+
+// forkIDsByPartition has the fork of each partition's first page, or 0.
+type forkIDsByPartition map[uint64]uint64
+
+// checkFork also fails for a fork that was checked between two pages, since that check has not covered unwritten changes.
+func (ids forkIDsByPartition) checkFork(partitionID uint64, fork *api.Fork) error {
+	if id, isKnown := ids[partitionID]; fork.IsUnchecked() || isKnown && id != fork.GetId() {
+		return errFork
+	}
+	ids[partitionID] = fork.GetId()
+	return nil
 }
 
 func newShardConfig(cluster *admin.Admin, generation *api.ArchiveGeneration, shard uint32, after, until int64) feedclient.Config {

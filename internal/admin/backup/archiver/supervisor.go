@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
@@ -41,7 +43,6 @@ type supervisor struct {
 	localIndex  int
 	dispatcher  *tasks.Dispatcher
 	checkpoints *rate.Limiter
-	gaps        gapChecker
 	// ctx is that of the tasks.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -59,7 +60,6 @@ type supervisor struct {
 // startSupervisor asks only the local node for the members, since another may be silent.
 func startSupervisor(ctx context.Context, cluster *admin.Admin, logger *slog.Logger, localID uint64, status *admin.BackupStatus) (s *supervisor, err error) {
 	s = &supervisor{cluster: cluster, logger: logger, record: status.Record, dispatcher: tasks.NewDispatcher(cluster, nodeTimeout)}
-	s.gaps.getTime, s.gaps.checkHistory = cluster.GetPlatform().GetWallTime, func() error { return s.checkHistory(true) }
 	s.checkpoints = rate.NewLimiter(maxCheckpointRate, maxCheckpointBurst)
 	routes, err := cluster.GetRouter().CallNode(ctx, localID, &api.Request{Body: &api.Request_GetRoutes{GetRoutes: &api.GetRoutes{PartitionId: api.MetadataPartitionID}}}, admin.NodeTimeout)
 	if err != nil {
@@ -97,16 +97,17 @@ func (s *supervisor) startTasks(shards []*api.ShardProgress) {
 	}
 	go s.runObjectCheck()
 	for shard, progress := range shards {
-		go s.runLogTask(uint32(shard))
 		if progress.BaseTimestamp == 0 {
 			go s.runBaseTask(uint32(shard))
 		}
 	}
+	for s.runLogTasksUntilFork() == nil && s.checkHistory(true) == nil {
+	}
 }
 
-func (s *supervisor) checkHistory(checksGaps bool) error {
+func (s *supervisor) checkHistory(checksForks bool) error {
 	// A result from before a rollback must not be reused, so the ID is unique.
-	return s.runLocalTask("history/"+rand.Text(), &api.BackupTaskSpec{Kind: &api.BackupTaskSpec_CheckHistory{CheckHistory: s.record.Generation.Id}, ChecksGaps: checksGaps})
+	return s.runLocalTask("history/"+rand.Text(), &api.BackupTaskSpec{Kind: &api.BackupTaskSpec_CheckHistory{CheckHistory: s.record.Generation.Id}, ChecksForks: checksForks})
 }
 
 // runLocalTask prefers the local node.
@@ -177,20 +178,27 @@ func (s *supervisor) recordFailure(shard uint32, lastError *string, err error) {
 	*lastError = tasks.FormatError(err)
 }
 
-func (s *supervisor) runLogTask(shard uint32) {
-	for {
-		gap, err := s.runLogTaskUntilGap(shard)
-		if s.recordRefusal(err); err != nil || s.gaps.checkGap(gap) != nil {
-			return
-		}
+// runLogTasksUntilFork ends all tasks at the first fork, so that the history check finds all that they have written.
+func (s *supervisor) runLogTasksUntilFork() error {
+	group, ctx := errgroup.WithContext(s.ctx)
+	for shard := range uint32(len(s.record.Generation.ShardStarts)) {
+		group.Go(func() error {
+			err := s.runLogTask(ctx, shard)
+			s.recordRefusal(err)
+			return cmp.Or(err, errFork)
+		})
 	}
+	if err := group.Wait(); !errors.Is(err, errFork) {
+		return err
+	}
+	return nil
 }
 
-func (s *supervisor) runLogTaskUntilGap(shard uint32) (gap *api.ClockGap, err error) {
-	err = s.dispatcher.RunTask(s.ctx, s.nodeIDs, tasks.Task{
+func (s *supervisor) runLogTask(ctx context.Context, shard uint32) error {
+	return s.dispatcher.RunTask(ctx, s.nodeIDs, tasks.Task{
 		ID: fmt.Sprintf("log/%d/%d", s.record.Generation.Id, shard), Index: int(shard), StallTimeout: stallTimeout,
 		NewSpec: func() *api.BackupTaskSpec {
-			task := &api.ArchiveLogTask{Generation: s.record.Generation, Shard: shard, CheckedTimestamp: s.gaps.checkedTimestamp.Load()}
+			task := &api.ArchiveLogTask{Generation: s.record.Generation, Shard: shard}
 			s.updateShard(shard, func(progress *api.ShardProgress) { task.Timestamp = progress.Timestamp })
 			return &api.BackupTaskSpec{Location: s.record.Location, Kind: &api.BackupTaskSpec_Log{Log: task}}
 		},
@@ -198,7 +206,6 @@ func (s *supervisor) runLogTaskUntilGap(shard uint32) (gap *api.ClockGap, err er
 			s.updateShard(shard, func(*api.ShardProgress) { poll.MaxTimestamp = s.maxTimestamp })
 		},
 		HandleState: func(state *api.BackupTaskState) {
-			gap = state.Gap
 			s.updateShard(shard, func(progress *api.ShardProgress) {
 				s.maxTimestamp = max(s.maxTimestamp, state.Log.GetTimestamp())
 				if state.Log.GetTimestamp() >= progress.Timestamp {
@@ -208,7 +215,6 @@ func (s *supervisor) runLogTaskUntilGap(shard uint32) (gap *api.ClockGap, err er
 		},
 		HandleFailure: s.newLogFailureHandler(shard),
 	})
-	return gap, err
 }
 
 func (s *supervisor) newLogFailureHandler(shard uint32) func(error) (shouldRetry bool) {

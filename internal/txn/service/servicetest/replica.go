@@ -2,6 +2,7 @@
 package servicetest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,9 @@ type Replica struct {
 	LastPartitionID uint64
 	// Routes is the result of ListRoutes.
 	Routes []*api.Route
+	// RecoveryCounts and IsQuorumRunning are the results of service.RestartView.
+	RecoveryCounts  []*api.ReplicaProgress
+	IsQuorumRunning bool
 	// ExpediteCount counts the calls of ExpediteProposals.
 	ExpediteCount int
 	// DefersProposals is the result of DeferProposal.
@@ -102,7 +106,8 @@ func (r *Replica) ExpediteProposals()                         { r.ExpediteCount+
 func (r *Replica) IsKnownPartition(partitionID uint64) bool { return partitionID <= r.LastPartitionID }
 func (r *Replica) ListRoutes(_, _ []byte) []*api.Route      { return r.Routes }
 
-func (r *Replica) GetPeerRecovery() service.PeerRecovery { return service.PeerRecovery{} }
+func (r *Replica) ListRecoveryCounts() []*api.ReplicaProgress { return slices.Clone(r.RecoveryCounts) }
+func (r *Replica) HasQuorumKeptRunning([]uint64) bool         { return r.IsQuorumRunning }
 
 func (r *Replica) IsActive(feature format.Feature) bool {
 	return format.IsActive(feature, r.FormatVersion)
