@@ -85,7 +85,7 @@ func (s *Service) settleRestarts(needsFork bool) {
 	if !needsFork {
 		return
 	}
-	checkpoint := &logpb.FeedCheckpoint{RecoveryCounts: s.forks.settledCounts, ForkId: max(s.leader.GetRandom(), 1)}
+	checkpoint := &logpb.FeedCheckpoint{RecoveryCounts: s.forks.settledCounts, ForkId: max(s.leader.Runtime.GetRandom(), 1)}
 	s.forks.proposedID = checkpoint.ForkId
 	s.leader.Propose(&logpb.Command{Body: &logpb.Command_FeedCheckpoint{FeedCheckpoint: checkpoint}}, func(storage.Effects) {
 		if s.forks.proposedID == checkpoint.ForkId {
