@@ -8,40 +8,103 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/admin/backup/archive"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
 	"github.com/handoffdb/handoffdb/internal/harness/localcluster"
+	"github.com/handoffdb/handoffdb/internal/protocol/format"
 )
 
 func TestArchiveHasOneHistoryAfterRollbackOfOnePartition(t *testing.T) {
 	t.Parallel()
-	requireOneHistoryAfterRollback(t, func(*testCluster, string, []uint64) []uint64 { return nil })
+	runPartialRollback(t, rollbackHooks{})
 }
 
 // The lost commit is in the current base copy, and in no digest of the current generation.
 func TestArchiveHasOneHistoryAfterRollbackToPreviousGeneration(t *testing.T) {
 	t.Parallel()
-	requireOneHistoryAfterRollback(t, func(c *testCluster, destination string, _ []uint64) []uint64 {
+	runPartialRollback(t, rollbackHooks{beforeRollback: func(c *testCluster, destination string, _ []uint64) []uint64 {
 		before := c.runArchiveCommand("status", destination)
 		controller := &archiver.Controller{Cluster: c.admin, Location: &api.ArchiveLocation{Destination: destination}}
 		c.requireSuccess(controller.StartBase(c.ctx))
 		c.waitUntil("the base copy is complete", func() bool { return c.runArchiveCommand("status", destination).BaseTime != before.BaseTime })
 		return nil
-	})
+	}})
 }
 
 // The other nodes restart from a later instant, so a new coordinator finds no lost commit above the progress.
 func TestArchiveHasOneHistoryAfterRollbackToDifferentInstants(t *testing.T) {
 	t.Parallel()
-	requireOneHistoryAfterRollback(t, func(c *testCluster, _ string, otherIDs []uint64) []uint64 {
+	runPartialRollback(t, rollbackHooks{beforeRollback: func(c *testCluster, _ string, otherIDs []uint64) []uint64 {
 		c.waitUntilArchived(time.Now())
 		for _, nodeID := range otherIDs {
 			c.requireSuccess(c.Kill(nodeID))
 		}
 		return otherIDs
-	})
+	}})
 }
 
-// Each restart leaves gaps, which must not pass for a rollback.
+// The partition counts up from the same timestamp in both histories, or its clock returns to the wall time.
+func TestArchiveHasOneHistoryAfterRollbackWhileTimestampsAreAhead(t *testing.T) {
+	t.Parallel()
+	for name, hooks := range map[string]rollbackHooks{
+		"jump before the copy": {beforeCopy: commitAheadOfClocks},
+		"jump after the copy":  {afterCopy: commitAheadOfClocks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runPartialRollback(t, hooks)
+		})
+	}
+}
+
+// commitAheadOfClocks leaves the partition of key an hour ahead of the clocks.
+func commitAheadOfClocks(c *testCluster, key string) {
+	setOffsets := func(offset time.Duration) {
+		for index := range c.Nodes {
+			if err := c.setClockOffset(uint64(index+1), offset); err != nil {
+				c.t.Skipf("the clock of node %d cannot be set: %v", index+1, err)
+			}
+		}
+	}
+	setOffsets(time.Hour)
+	c.waitUntil("a commit is ahead of the clocks", func() bool {
+		c.commitRows(rows{key: "0"})
+		return time.Until(c.getSnapshotTime()) > time.Hour/2
+	})
+	setOffsets(0)
+}
+
+func (c *testCluster) getSnapshotTime() time.Time {
+	asOf, err := time.Parse(time.RFC3339Nano, c.captureInstant().asOf)
+	c.requireSuccess(err)
+	return asOf
+}
+
+// The piece stands for a snapshot whose commits were lost before the log had read them.
+func TestBaseCopyRepeatsPieceThatPrecedesFork(t *testing.T) {
+	c, destination := startCluster(t), t.TempDir()
+	c.runArchiveCommand("start", destination)
+	status, err := c.admin.GetBackupStatus(c.ctx)
+	c.requireSuccess(err)
+	generation := status.Record.Generation
+	opened, err := archive.OpenForWriting(c.ctx, status.Record.Location, t.TempDir(), c.admin.GetClusterIdentity())
+	c.requireSuccess(err)
+	copier := archiver.BaseCopier{
+		Cluster: c.admin, Database: c.store, Destination: opened, CountCommits: func() uint64 { return 0 }, IsActive: func(format.Feature) bool { return true },
+	}
+	piece := &api.BasePiece{Timestamp: generation.StartTimestamp, ObjectName: "earlier", ForkHash: 1}
+	c.restartAllNodes()
+	c.waitUntilArchived(time.Now())
+
+	state := &api.BackupTaskState{}
+	task := &api.ArchiveBaseTask{Generation: generation, Copy: &api.BaseCopy{Pieces: []*api.BasePiece{piece}, NextKey: []byte("a")}}
+	c.requireSuccess(copier.ExecuteTask(c.ctx, task, func(update func(*api.BackupTaskState)) { update(state) }))
+	require.True(t, state.Base.IsComplete)
+	require.Empty(t, state.Base.Pieces[0].Start)
+	require.NotEqual(t, piece.ObjectName, state.Base.Pieces[0].ObjectName)
+}
+
+// Each restart leaves forks, which must not pass for a rollback.
 func TestRestartsUnderLoadStartNoBaseCopy(t *testing.T) {
 	c, destination := startCluster(t), t.TempDir()
 	payments := c.startRetriedPayments()
@@ -58,9 +121,17 @@ func TestRestartsUnderLoadStartNoBaseCopy(t *testing.T) {
 	require.Equal(t, first.BaseTime, c.runArchiveCommand("status", destination).BaseTime)
 }
 
-// requireOneHistoryAfterRollback calls beforeRollback once the lost commit is archived. That may kill the nodes
-// that are not rolled back, otherIDs, and returns the killed ones.
-func requireOneHistoryAfterRollback(t *testing.T, beforeRollback func(c *testCluster, destination string, otherIDs []uint64) (killedIDs []uint64)) {
+// rollbackHooks are the optional steps of runPartialRollback.
+type rollbackHooks struct {
+	// These may write key, which is in the partition that is rolled back.
+	beforeCopy, afterCopy func(c *testCluster, key string)
+	// beforeRollback is called once the lost commit is archived. It may kill the nodes that are not rolled back,
+	// otherIDs, and returns the killed ones.
+	beforeRollback func(c *testCluster, destination string, otherIDs []uint64) (killedIDs []uint64)
+}
+
+// runPartialRollback requires that a restore has the cluster's rows after a rollback of one partition.
+func runPartialRollback(t *testing.T, hooks rollbackHooks) {
 	c, destination := startLocalCluster(t.Context(), t, 2*testTimeout, localcluster.Options{NodeCount: 6, SplitKeys: []string{"m"}}), t.TempDir()
 	c.attachToCluster()
 	// The rolled-back nodes are the voters of a data partition, and a minority of those of the metadata partition.
@@ -75,15 +146,24 @@ func requireOneHistoryAfterRollback(t *testing.T, beforeRollback func(c *testClu
 		}
 	}
 	c.runArchiveCommand("start", destination)
+	if hooks.beforeCopy != nil {
+		hooks.beforeCopy(c, prefix+"/later")
+	}
 	stopNodes()
 	copiesByNodeID := map[uint64]string{}
 	for _, nodeID := range nodeIDs {
 		copiesByNodeID[nodeID] = c.copyStoppedNode(nodeID)
 	}
 	c.restartNodes(nodeIDs...)
+	if hooks.afterCopy != nil {
+		hooks.afterCopy(c, prefix+"/later")
+	}
 	c.commitRows(rows{prefix + "/lost": "1"})
-	c.waitUntilArchived(time.Now())
-	killedIDs := beforeRollback(c, destination, slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6}, func(id uint64) bool { return slices.Contains(nodeIDs, id) }))
+	c.waitUntilArchived(c.getSnapshotTime())
+	var killedIDs []uint64
+	if hooks.beforeRollback != nil {
+		killedIDs = hooks.beforeRollback(c, destination, slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6}, func(id uint64) bool { return slices.Contains(nodeIDs, id) }))
+	}
 	stopNodes()
 	for nodeID, directory := range copiesByNodeID {
 		c.replaceDataDirectory(nodeID, directory)

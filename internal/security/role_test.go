@@ -71,7 +71,7 @@ var permissions = map[protoreflect.Name]struct {
 		// It only raises the start of the query.
 		"read_changes.queries.position.resume_key": useUnchecked,
 	}},
-	"get_feeds": {readers, nil}, "update_feed": {}, "sync_feeds": {},
+	"get_feeds": {readers, nil}, "update_feed": {}, "sync_feeds": {}, "check_forks": {},
 	"get_snapshots": {readers, nil}, "update_snapshot": {}, "sync_snapshots": {},
 	"backup_task": {},
 

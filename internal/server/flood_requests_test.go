@@ -102,6 +102,7 @@ func (c *floodedCluster) listRequestFloods() map[string]requestFlood {
 		"feed listing":     repeat(metadata, &api.GetFeeds{}),
 		"update feed":      repeat(metadata, &api.UpdateFeed{Step: &api.UpdateFeed_RemoveId{RemoveId: 1}}),
 		"sync feeds":       repeat(1, &api.SyncFeeds{Catalog: &api.FeedCatalog{Version: c.feeds.Version, Feeds: c.feeds.Feeds[:1]}}),
+		"check forks":      repeat(1, &api.CheckForks{FeedId: feed.Id, CheckedIds: make([]uint64, api.MaxCheckedForks)}),
 		"read changes":     repeat(1, &api.ReadChanges{FeedId: feed.Id, Queries: []*api.ChangeQuery{changes}}),
 		"snapshot lookup":  repeat(metadata, &api.GetSnapshots{Name: floodedName}),
 		"snapshot listing": repeat(metadata, &api.GetSnapshots{}),

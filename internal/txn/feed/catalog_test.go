@@ -13,6 +13,7 @@ func TestPendingCatalogsAreBounded(t *testing.T) {
 	for name, request := range map[string]*api.Request{
 		"update": {Body: &api.Request_UpdateFeed{UpdateFeed: &api.UpdateFeed{Step: &api.UpdateFeed_RemoveId{RemoveId: 1}}}},
 		"sync":   {RangeGeneration: 1, Body: &api.Request_SyncFeeds{SyncFeeds: &api.SyncFeeds{Catalog: &api.FeedCatalog{}}}},
+		"check":  {RangeGeneration: 1, Body: &api.Request_CheckForks{CheckForks: &api.CheckForks{}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			replica := servicetest.NewReplica(t)

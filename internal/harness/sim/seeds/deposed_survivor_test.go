@@ -10,12 +10,12 @@ import (
 )
 
 // The isolated leader logs a payment after the lost period, and restarts. Only it has that entry, and commits it in its next term.
-func TestGapPrecedesEntriesThatSurvivorProposedWithoutQuorum(t *testing.T) {
+func TestForkPrecedesEntriesThatSurvivorProposedWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 6, func(s *sim.Script) {
-		feed := createGapFeed(s)
+		feed := createArchiveFeed(s)
 		s.SleepFor(3 * time.Second)
-		_, position := readGaps(s, feed, feed.StartTimestamp)
+		_, position := readFork(s, feed, feed.StartTimestamp)
 		s.SleepFor(time.Second)
 		survivor, others := s.GetMachine(1), s.Machines[1:]
 		images := []*sim.DiskImage{s.CopyDisk(2), s.CopyDisk(3)}
@@ -24,7 +24,7 @@ func TestGapPrecedesEntriesThatSurvivorProposedWithoutQuorum(t *testing.T) {
 		cut := s.DropPeerMessages(func(p *sim.Packet, _ *peerpb.PeerMessage) bool { return p.InvolvesEndpoint(survivor.ID) })
 		survivor.Process.IsPaused = true
 		s.PutValue(sim.FirstKey, "lost")
-		_, lostTimestamp := readGaps(s, feed, position)
+		_, lostTimestamp := readFork(s, feed, position)
 		s.SleepFor(time.Second)
 		for _, m := range others {
 			m.CrashProcess(sim.CrashKill)
@@ -45,8 +45,6 @@ func TestGapPrecedesEntriesThatSurvivorProposedWithoutQuorum(t *testing.T) {
 			m.StartProcess()
 		}
 		s.PutValue(sim.FirstKey, "later")
-		gaps, _ := readGaps(s, feed, lostTimestamp)
-		isCovered := len(gaps) > 0 && gaps[0].Start < lostTimestamp && lostTimestamp < gaps[0].End
-		s.Require(isCovered, "a reader got the gaps %v, expected one with the lost commit at %d", gaps, lostTimestamp)
+		requireFork(s, feed, lostTimestamp, lostTimestamp)
 	})
 }

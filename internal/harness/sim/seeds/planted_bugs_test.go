@@ -45,7 +45,7 @@ var plantedScenarios = []struct {
 	{"TestRangeSeeds", runRangeSeed, plantedRangeBugs},
 	{"TestWrongClockSeeds", runWrongClockSeed, plantedWallClockBugs},
 	{"TestFeedSeeds", runFeedSeed, plantedFeedBugs},
-	{"TestClockGapSeeds", runClockGapSeed, plantedClockGapBugs},
+	{"TestForkSeeds", runForkSeed, plantedForkBugs},
 	{"TestNamedSnapshotSeeds", runNamedSnapshotSeed, plantedNamedSnapshotBugs},
 	{"TestReelectionSeeds", runReelectionSeed, plantedReelectionBugs},
 	{"TestResentCommitSeeds", runResentCommitSeed, plantedResentCommitBugs},

@@ -25,9 +25,9 @@ func TestReaderLearnsOfRollbackFromReplicaThatKeptRunning(t *testing.T) {
 
 // rollBackAroundLeader cuts off or pauses the leader, while the other replicas commit and then lose that commit.
 func rollBackAroundLeader(s *sim.Script, isPaused bool) {
-	feed := createGapFeed(s)
+	feed := createArchiveFeed(s)
 	s.SleepFor(3 * time.Second)
-	_, position := readGaps(s, feed, feed.StartTimestamp)
+	_, position := readFork(s, feed, feed.StartTimestamp)
 	s.SleepFor(time.Second)
 	survivor := s.GetMachine(s.LocatePartition(1).LeaderId)
 	others := slices.DeleteFunc(slices.Clone(s.Machines), func(m *sim.Machine) bool { return m == survivor })
@@ -43,7 +43,7 @@ func rollBackAroundLeader(s *sim.Script, isPaused bool) {
 	}
 	s.SleepFor(s.DrawDuration(0, time.Second))
 	s.PutValue(sim.FirstKey, "lost")
-	_, lostTimestamp := readGaps(s, feed, position)
+	_, lostTimestamp := readFork(s, feed, position)
 	s.SleepFor(time.Second)
 	for _, m := range others {
 		m.CrashProcess(sim.CrashKill)
@@ -61,8 +61,6 @@ func rollBackAroundLeader(s *sim.Script, isPaused bool) {
 	s.WaitUntilHealthy()
 	s.TransferLeader(1, survivor.ID)
 	for _, timestamp := range []int64{position, lostTimestamp} {
-		gaps, _ := readGaps(s, feed, timestamp)
-		isCovered := len(gaps) > 0 && gaps[0].Start < lostTimestamp && lostTimestamp < gaps[0].End
-		s.Require(isCovered, "a reader at %d got the gaps %v, expected one with the lost commit at %d", timestamp, gaps, lostTimestamp)
+		requireFork(s, feed, timestamp, lostTimestamp)
 	}
 }
