@@ -83,7 +83,7 @@ func (d *Dispatcher) RunTask(ctx context.Context, nodeIDs []uint64, task Task) e
 	for attemptCount := 0; ; attemptCount++ {
 		nodeID := d.acquireNode(nodeIDs, task.Index, attemptCount == 0)
 		err := d.runAttempt(ctx, nodeID, task, stalls)
-		d.releaseNode(nodeID, err != nil)
+		d.releaseNode(nodeID, err != nil && ctx.Err() == nil)
 		if err == nil || ctx.Err() != nil || IsRefusal(err) || !task.HandleFailure(err) {
 			return err
 		}
