@@ -21,7 +21,7 @@ A base task now writes its manifest only once the shard's log has passed its pie
 
 **Cost.** Twice the uploads of a log, and about three listings per shard every 5 seconds in a small archive. The pause is 20 times the shorter of the last two listings, so a large archive notices a loss later. A new coordinator reads a few seconds of the feed before it starts tasks. The nodes need the permission to list.
 
-**Not covered.** Damaged content, and losses in older generations, still need `backup verify` (`TestKnownIssueNodesMissDamagedContentOfArchive`). The nodes would have to download the whole archive periodically, with a further checksum for encrypted objects, and could not replace an older generation. Spans that a node of format version 4 wrote have no digest. A rollback of data partitions to before the stored progress needs [the gaps of their clocks](bugs/partial-rollback-mixes-archive-histories.md).
+**Not covered.** Damaged content, and losses in older generations, still need `backup verify` (`TestKnownIssueNodesMissDamagedContentOfArchive`). The nodes would have to download the whole archive periodically, with a further checksum for encrypted objects, and could not replace an older generation. Spans that a node of format version 4 wrote have no digest. A rollback of data partitions to before the stored progress needs [their forks](bugs/rollback-while-timestamps-are-ahead-mixes-archive.md).
 
 **Check.** `TestArchiveRestoresOnlyRecordedInstantsUnderFaults` injects nine kinds of fault in a seeded order, on real processes, and restores the instant after each commit. The tasks use goroutines and real I/O, so they are not in the simulator. With the default seed it fails without the comparison of digests, without the check for a later generation, without the listing of objects, and with the raw clock in either direction. The half payment and the deletion before a damaged base copy have unit tests instead, since three nodes cannot arrange the first, and the second depends on timing.
 

@@ -1,4 +1,4 @@
-# Open: a merged clock gap around a base copy counts as a rollback
+# A merged clock gap around a base copy counted as a rollback
 
 Found by a model tester, on real processes, in three of three runs. Format version 4 has no gaps, and passes.
 
@@ -6,4 +6,6 @@ Found by a model tester, on real processes, in three of three runs. Format versi
 
 **Cause.** The 33rd gap merges the two closest. Their span starts before the generation, whose predecessor's digests may be deleted, so `checkPredecessor` cannot compare it.
 
-**To try.** Compare with those digests whenever they still exist, or first merge the gaps that all readers have passed.
+**Fix.** [Forks](rollback-while-timestamps-are-ahead-mixes-archive.md) replace the gaps. A checked one has no start any more, so there is no list and no merge.
+
+**Test.** `TestForkSeeds` requires that a check removes the start.

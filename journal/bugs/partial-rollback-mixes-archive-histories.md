@@ -1,5 +1,7 @@
 # A rollback of only some partitions mixes an archive's histories
 
+[Forks](rollback-while-timestamps-are-ahead-mixes-archive.md) have since replaced the gaps of this fix, and its tests have their name.
+
 **Found by** reading the [history check](../archive-destination-is-truth.md), and then reproduced on six real processes.
 
 **Symptom.** The three voters of one partition return to copies of their volumes, and the metadata partition does not. The archive continues without an error. A restore has a row that the cluster lost, and also one that was committed after the rollback. The cluster never held both.
