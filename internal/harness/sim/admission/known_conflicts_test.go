@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
@@ -86,4 +87,27 @@ func TestKnownIssueUncorrectedClockDecidesConflict(t *testing.T) {
 			later.requireCommits(0)
 		})
 	}
+}
+
+// Expected to fail: a client that cannot reach one leader must give up its other locks after about 2 s, as in
+// TestClientCutFromOneLeaderDelaysNoOtherClient. Here its pings arrive, as on the second connection through a proxy.
+func TestKnownIssueClientWithHalfOpenConnectionKeepsOtherLocks(t *testing.T) {
+	t.Parallel()
+	const cutDuration = 7 * time.Second
+	sim.RunScriptSeeds(t, sim.NewScriptConfig(), 1, func(s *sim.Script) {
+		healthy, cutOff := newRemoteStream(s, 1), newRemoteStream(s, 1)
+		cutOff.startRemotePayment()
+		cutOff.requireCommits(0)
+		cut := s.Network.AddFilter(true, func(p *sim.Packet) bool {
+			request, _ := p.Message.(*api.Request)
+			return p.From == cutOff.host.ID && p.To == separatedNodeID && request.GetPartitionId() != 0
+		})
+		s.Schedule(cutDuration, func() { s.Network.RemoveFilter(cut) })
+		cutOff.startRemotePayment()
+		s.SleepFor(100 * time.Millisecond)
+		healthy.startRemotePayment()
+		latency, _ := healthy.requireCommits(0)
+		s.ExpectKnownIssue(latency > cutDuration-time.Second, latency)
+		cutOff.requireCommits(0)
+	})
 }
