@@ -18,6 +18,7 @@ A model reviewer who had written none of them compared each with its promise.
 | 2b76f92c | As strict | By reading: `earlier_client_test.go` has the commit without loss counts |
 | 87cba381 | Weaker, reported to its owner | The feed's initial scan may restart six times, and leaving a cut-off gateway has no bound but the client's timeout |
 | 759da94b | Weaker, reported to its owner | It lightened a flood and also raised the cap from 1,200 to 1,500 MiB. No earlier find was repeated at the new cap |
+| b52483ad, ea71258c, 44e45410 | As strict | By reading. These are later changes, each of which comes with a fix |
 | 8553e994, 12c64425 | Weaker, and repaired | They accepted an outage after any failure within 6.5 s of a return or restart. That is now 500 ms, as the manual's "few round trips" |
 
 A first repair of the last one considered only the previous event. Three of about 5,000 sequences then failed, each with two failures 1 to 2 s apart and a restart between them, which the manual does exempt. The predicate now considers all earlier events.
@@ -53,6 +54,7 @@ These keep their mark:
 
 - An archive's p99 on a starved node needs the cost of compression, which the simulator lacks. A feed and its reader cost 5% of the capacity there, and delayed no payment at 95% of it.
 - The failed payments of saturated or evacuated clusters, and the 2 s during a region's return, have [no known cause](untraced-delays.md).
+- Distant nodes did not count as degraded during a region's loss in the simulator, with 5 or 10 idle nodes. The README still names that case, and the one under bulk writes, as having no test.
 - The archive's lag with most clocks ahead was in the manual only, and was not reproduced.
 
 ## The manual
