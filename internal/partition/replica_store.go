@@ -56,8 +56,6 @@ type ReplicaStore struct {
 	// The last checkpoint had logged its own records at rewritePosition, and ended at checkpointPosition.
 	rewritePosition, checkpointPosition atomic.Uint64
 	isCheckpointing                     atomic.Bool
-	// abandonmentCount is the number of AbandonVoters requests in progress.
-	abandonmentCount atomic.Int32
 	// applyBacklogCount is the number of replicas with an applyBacklog.
 	applyBacklogCount atomic.Int64
 	digestPacer       digest.Pacer

@@ -32,7 +32,7 @@ func (c *call) ReserveResult(byteCount int, retry func()) (isGranted bool) {
 		return false
 	}
 	q.release()
-	if client.Reserve(byteCount, func() { c.worker.postBulk(func() { c.retryWithGrant(byteCount) }) }) {
+	if client.ReserveResponse(byteCount, c.GetRequest().SizeVT(), func() { c.worker.postBulk(func() { c.retryWithGrant(byteCount) }) }) {
 		q.reservedBytes = byteCount
 		return true
 	}

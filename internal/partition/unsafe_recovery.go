@@ -17,10 +17,6 @@ import (
 // index beyond any that the partition can have reached. To Raft, every other replica has
 // then merely fallen behind, whatever its log holds, and gets a snapshot.
 
-// maxAbandonmentCount bounds the AbandonVoters requests in progress. Each waits on all loops, while a connection is
-// paused by the backlog of only one. A recovery sends one at a time.
-const maxAbandonmentCount = 64
-
 // HandleRecoveryRequest executes a request of "partition recover". It calls respond on some loop.
 func (s *ReplicaStore) HandleRecoveryRequest(request *api.Request, respond func(*api.Response)) {
 	switch body := request.Body.(type) {
@@ -39,18 +35,10 @@ func (s *ReplicaStore) HandleRecoveryRequest(request *api.Request, respond func(
 			respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "%v", errLockChanged))
 			return
 		}
-		if s.abandonmentCount.Add(1) > maxAbandonmentCount {
-			s.abandonmentCount.Add(-1)
-			respond(api.NewErrorResponse(api.ErrorCode_ERROR_CODE_REFUSED, "the node has %d requests to abandon voters in progress", maxAbandonmentCount))
-			return
-		}
 		s.runOnWorkers(func(_ int, w *worker, finished func()) {
 			w.abandonVoters(body.AbandonVoters.NodeIds)
 			finished()
-		}, func() {
-			s.abandonmentCount.Add(-1)
-			respond(&api.Response{})
-		})
+		}, func() { respond(&api.Response{}) })
 	case *api.Request_ListIncomplete:
 		w := s.getWorker(body.ListIncomplete.PartitionId)
 		w.loop.Post(func() { respond(w.listIncomplete(body.ListIncomplete)) })

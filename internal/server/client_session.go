@@ -27,7 +27,7 @@ const (
 	maxDeferredCount       = 8192
 	pressureDivisor        = 128
 	pausePollInterval      = time.Millisecond
-	// maxDeferredReadBytes lowers maxDeferredCount for large reads, which no other limit refuses.
+	// maxDeferredReadBytes bounds deferredRequestBytes for reads, which no other limit refuses.
 	maxDeferredReadBytes = connectionRequestBytes
 	// listingBytes is reserved for a request for routes, a status, transactions, feeds or a
 	// split key. The true size of its answer counts from when that is sent.
@@ -36,6 +36,8 @@ const (
 	// unanswered. It may be waiting for a lock, which only a later request releases.
 	maxHoldDuration = time.Second
 )
+
+var _ env.MeteredSender = (*clientSession)(nil)
 
 // clientSession is a client's connection with its memory accounts. It implements
 // env.MeteredSender.
@@ -56,6 +58,8 @@ type clientSession struct {
 	// transactionSessionID is the first that a transaction on this connection has named, or 0.
 	transactionSessionID uint64
 
+	// deferredRequestBytes is the size of the requests whose responses wait for memory.
+	deferredRequestBytes atomic.Int64
 	// isReceiving is set while the reader holds a reservation for an incomplete request.
 	isReceiving atomic.Bool
 	// stalledReadBytes and stalledWrittenBytes belong to isStalled. They are the
@@ -127,20 +131,12 @@ func (s *Server) serveClient(conn *transport.Conn, limited *connlimit.Conn, hadI
 	}
 }
 
-// getLoopPartitionID returns the partition on whose event loop request waits. A request to the node names it in its body.
-func getLoopPartitionID(request *api.Request) uint64 {
-	if resume := request.GetResumePartition(); resume != nil {
-		return cmp.Or(request.PartitionId, resume.GetSourceID())
-	}
-	return cmp.Or(request.PartitionId, request.GetListIncomplete().GetPartitionId(), request.GetGetDigest().GetPartitionId())
-}
-
 func isUserTransaction(request *api.Request) bool {
 	return request.GetPartitionId() != api.MetadataPartitionID && (request.GetStatement() != nil || request.GetCommit() != nil)
 }
 
 // waitForCapacity blocks a client's reader, and through TCP the client, while
-// the node or the client itself is behind. A renewal adds nothing to the node's backlog.
+// the node or the client itself is behind.
 func (c *clientSession) waitForCapacity(request *api.Request) {
 	for c.isBehind(request) {
 		c.LeaveLoop()
@@ -150,7 +146,7 @@ func (c *clientSession) waitForCapacity(request *api.Request) {
 	if c.transactionSessionID == 0 {
 		c.transactionSessionID = cmp.Or(request.GetStatement().GetHeader(), request.GetCommit().GetHeader()).GetSessionId()
 	}
-	if request.GetRenewLease() != nil || s.node.EstimateBacklog(getLoopPartitionID(request)) <= node.MaxBacklog || s.node.GetBacklog() <= node.MaxBacklog {
+	if !isBacklogged(s.node, request) {
 		return
 	}
 	c.LeaveLoop()
@@ -163,15 +159,28 @@ func (c *clientSession) waitForCapacity(request *api.Request) {
 }
 
 func (c *clientSession) isBehind(request *api.Request) bool {
-	deferredCount := c.GetWaiterCount()
-	if deferredCount > 0 && requests.Describe(request).Access == requests.AccessRead && deferredCount*request.SizeVT() > maxDeferredReadBytes {
+	if c.deferredRequestBytes.Load() > maxDeferredReadBytes && requests.Describe(request).Access == requests.AccessRead {
 		return true
 	}
 	divisor := 1
 	if c.server.limits.responses.IsFull() {
 		divisor = pressureDivisor
 	}
-	return c.GetBufferedBytes() > maxUnreadResponseBytes/divisor || deferredCount > maxDeferredCount/divisor
+	return c.GetBufferedBytes() > maxUnreadResponseBytes/divisor || c.GetWaiterCount() > maxDeferredCount/divisor
+}
+
+// ReserveResponse implements env.MeteredSender.
+func (c *clientSession) ReserveResponse(byteCount, requestBytes int, granted func()) (isGranted bool) {
+	c.deferredRequestBytes.Add(int64(requestBytes))
+	endDeferral := func() { c.deferredRequestBytes.Add(-int64(requestBytes)) }
+	isGranted = c.Reserve(byteCount, func() {
+		endDeferral()
+		granted()
+	})
+	if isGranted {
+		endDeferral()
+	}
+	return isGranted
 }
 
 // isStalled reports whether the connection holds memory of a full quota, and has not

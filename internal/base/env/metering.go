@@ -3,9 +3,9 @@ package env
 // MeteredSender is a client's Sender that bounds the memory of its responses.
 type MeteredSender interface {
 	Sender
-	// Reserve reports whether a response of byteCount bytes may be held now. If not, it
-	// calls granted, on any goroutine, once it may. granted must not block.
-	Reserve(byteCount int, granted func()) (isGranted bool)
+	// ReserveResponse reports whether a response of byteCount bytes may be held now. If not, its request of
+	// requestBytes counts as waiting until the call of granted, which runs on any goroutine and must not block.
+	ReserveResponse(byteCount, requestBytes int, granted func()) (isGranted bool)
 	// Release ends a reservation, after the Send of its response if there is one.
 	Release(byteCount int)
 }
