@@ -11,7 +11,7 @@ Missing limits were found one request type at a time. The fuzzers send every typ
 - A flood lasts until another client has paid and scanned twice on the same partition, so no limit is a latency. The only deadline is a minute.
 - Most requests are padded to just below the size that a node meters, so a queue of them shows in the memory within a second.
 - Some connections read nothing, and some go to a follower. One key is locked, one row has 1 MiB, and the catalog of feeds has 512 KiB.
-- A watcher ends the flood once a node has 1,500 resident MiB. The finds below were made with a cap of 1,200, which intact nodes came within 10% of. `-flood.duration` lengthens the floods.
+- A watcher ends the flood once a node has 1,200 resident MiB, the cap with which the finds below were made. It was 1,500 for a while, since the flood of whole catalogs came within 10% of it. That flood is now lighter. The manual allows more than either: 64 MiB of cache, 384 MiB of a node's quotas and 640 MiB of its gateway's, before the collector's share and 4 GiB for transactions. `-flood.duration` lengthens the floods.
 
 ## Finds
 

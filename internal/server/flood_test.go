@@ -27,7 +27,7 @@ var floodDuration = flag.Duration("flood.duration", 300*time.Millisecond, "least
 
 const (
 	// maxFloodedMiB is the cap on a node's resident memory. The collector lets the heap reach twice its live size.
-	maxFloodedMiB = 1500
+	maxFloodedMiB = 1200
 	// floodedName names a feed and a snapshot of the flooded keys.
 	floodedName = "flooded"
 	// restrictedName is that of the certificate which may use only the flooded keys.
