@@ -1,11 +1,12 @@
 /*
  * One node's evidence of a rollback, shared between its replicas (internal/partition/rejoin/disk_check.go).
  *
- * Partitions A and B have the same three voters. The intact one has missed a commit of B, the disk of
- * the second is rolled back, and that of the third is empty. Only A has evidence of the rollback.
- * check.sh verifies that no two replicas of B end their recoveries, which would lose the commit.
+ * Partitions A and B have the same three voters. The intact one has missed a commit of B, and the disk of
+ * the second is rolled back. That of the third is empty, or with THIRD_OLD rolled back too, or with THIRD_TAIL
+ * lacks its last write. Only A has evidence of a rollback. check.sh verifies that no two replicas of B end
+ * their recoveries, which would lose the commit, and that B takes no count on a rolled-back disk, which would refute the original.
  * With PUT_BACK, the second disk is the original, and A has recovered on another disk meanwhile. B must
- * then serve. The intact voter may start at any time, and the second node may lose power at any time.
+ * then stay unmarked. The intact voter may start at any time, and the other nodes may lose power at any time.
  *
  * recovery.pml covers the rounds of one recovery. The timeouts are not modeled: a node that does not answer
  * within them is unreachable. Macros named BUG_* plant one bug each.
@@ -14,79 +15,113 @@
 #include "properties.pml"
 #define DURABILITY 1
 #define NO_FALSE_MARK 2
+#define ORIGINAL_IS_INTACT 4
 
-#ifdef PUT_BACK
-#define has_same_count false
+/* The indexes of the nodes. */
+#define SECOND 0
+#define THIRD 1
+
+#if defined(THIRD_OLD)
+#define is_rolled_back(n) true
+#define is_empty(n) false
+#define has_dropped_tail(n) false
+#elif defined(THIRD_TAIL)
+#define is_rolled_back(n) (n == SECOND)
+#define is_empty(n) false
+#define has_dropped_tail(n) (n == THIRD)
 #else
-#define has_same_count true
+#define is_rolled_back(n) (n == SECOND)
+#define is_empty(n) (n == THIRD)
+#define has_dropped_tail(n) false
 #endif
 
-#ifdef BUG_ANY_EVIDENCE_PROVES_ROLLBACK
+#if defined(PUT_BACK) && !defined(BUG_ANY_EVIDENCE_PROVES_ROLLBACK)
+#define proves_rollback false
+#else
 #define proves_rollback true
-#else
-#define proves_rollback has_same_count
 #endif
 
-/* The values of the empty replica's last reply from the second node. */
+/* The values of a replica's last reply from the other one of the two nodes. */
 #define NO_REPLY 0
 #define RECOVERING 1
 #define CHECKED 2
-#define MARKED 3
+#define JOINED 3
+#define MARKED 4
 
-bit is_intact_running, is_intact_joined, is_empty_joined;
-byte reply;
-/* The second node's log, in memory and on its disk. */
-bit is_a_marked, is_b_marked, is_a_mark_durable, is_b_mark_durable;
-/* The second node's memory. */
-bit is_a_answered, is_b_answered, is_marking, has_b_count, is_b_joined;
+bit is_intact_running, is_intact_joined;
+/* The log, in memory and on the disk. */
+bit is_a_marked[2], is_b_marked[2], is_a_mark_durable[2], is_b_mark_durable[2];
+/* The memory. */
+bit is_a_answered[2], is_marking[2], has_b_count[2], is_b_joined[2];
+byte reply[2];
 
-#ifdef BUG_OWN_CHECK_NOT_AWAITED
-#define is_disk_checked true
+#define has_lost_data(n) (is_empty(n) || is_b_marked[n])
+#define lacks_write(n) (has_lost_data(n) || has_dropped_tail(n))
+/* api.FindLostVoters. */
+#define is_blocked(n) (reply[n] == MARKED && lacks_write(n) || has_lost_data(n) && has_dropped_tail((1 - n)))
+
+#if defined(BUG_OWN_CHECK_NOT_AWAITED)
+#define needs_own_check(n) false
+#elif defined(BUG_OWN_CHECK_ONLY_BESIDE_MARK)
+#define needs_own_check(n) (reply[n] == MARKED)
 #else
-#define is_disk_checked ((is_a_answered || is_a_marked) && !is_marking)
+#define needs_own_check(n) (reply[n] != JOINED)
 #endif
+#define is_disk_checked(n) (!needs_own_check(n) || (is_a_answered[n] || is_a_marked[n]) && !is_marking[n])
 
-#ifdef BUG_VOTER_CHECK_NOT_AWAITED
-#define accepts_reply (reply == RECOVERING || reply == CHECKED)
+#if defined(BUG_VOTER_CHECK_NOT_AWAITED)
+#define needs_voter_check(n) false
+#elif defined(BUG_DROPPED_TAIL_AWAITS_NO_VOTER)
+#define needs_voter_check(n) has_lost_data(n)
 #else
-#define accepts_reply (reply == CHECKED)
+#define needs_voter_check(n) lacks_write(n)
 #endif
+#define accepts_reply(n) (reply[n] != NO_REPLY && !is_blocked(n) && (reply[n] != RECOVERING || !needs_voter_check(n)))
+
+active [2] proctype node() {
+end:
+	do
+	:: d_step {
+		is_intact_running && !is_a_answered[_pid] ->
+		is_a_answered[_pid] = 1;
+		if
+		:: !is_rolled_back(_pid)
+		:: is_rolled_back(_pid) && !is_a_marked[_pid] && proves_rollback ->
+			is_marking[_pid] = 1;
+#ifdef BUG_EVIDENCE_MARKED_FIRST
+			is_a_marked[_pid] = 1
+#endif
+		:: else -> is_a_marked[_pid] = 1
+		fi
+	}
+	:: d_step { is_marking[_pid] && !is_b_joined[_pid] -> is_b_marked[_pid] = 1 }
+	:: d_step { is_marking[_pid] && (is_b_mark_durable[_pid] || is_b_joined[_pid]) -> is_marking[_pid] = 0; is_a_marked[_pid] = 1 }
+	:: d_step { is_a_marked[_pid] -> is_a_mark_durable[_pid] = 1 }
+	:: d_step { is_b_marked[_pid] -> is_b_mark_durable[_pid] = 1 }
+	:: d_step {
+		!has_b_count[_pid] ->
+		reply[_pid] = (has_lost_data((1 - _pid)) -> MARKED : (is_b_joined[1 - _pid] -> JOINED : (has_b_count[1 - _pid] -> CHECKED : RECOVERING)))
+	}
+	:: d_step { is_intact_running && accepts_reply(_pid) && (has_lost_data(_pid) || is_disk_checked(_pid)) -> has_b_count[_pid] = 1 }
+	:: d_step { has_b_count[_pid] && !is_blocked(_pid) -> is_b_joined[_pid] = 1 }
+	:: d_step {
+		is_a_marked[_pid] = is_a_mark_durable[_pid]; is_b_marked[_pid] = is_b_mark_durable[_pid];
+		is_a_answered[_pid] = 0; is_marking[_pid] = 0; has_b_count[_pid] = 0; is_b_joined[_pid] = 0; reply[_pid] = NO_REPLY
+	}
+	od
+}
 
 active proctype cluster() {
 end:
 	do
 	:: is_intact_running = 1
-	/* The intact voter's recovery does not wait for any check. */
-	:: d_step { is_intact_running && !is_b_marked -> is_intact_joined = 1 }
-	:: d_step {
-		is_intact_running && !is_a_answered ->
-		is_a_answered = 1;
-		if
-		:: !is_a_marked && proves_rollback ->
-			is_marking = 1;
-#ifdef BUG_EVIDENCE_MARKED_FIRST
-			is_a_marked = 1
-#endif
-		:: else -> is_a_marked = 1
-		fi
-	}
-	:: d_step { is_marking && !is_b_joined -> is_b_marked = 1 }
-	:: d_step { is_marking && (is_b_mark_durable || is_b_joined) -> is_marking = 0; is_a_marked = 1 }
-	:: d_step { is_a_marked -> is_a_mark_durable = 1 }
-	:: d_step { is_b_marked -> is_b_mark_durable = 1 }
-	:: d_step { is_intact_running -> is_b_answered = 1 }
-	:: d_step { is_b_answered && is_disk_checked && !is_b_marked -> has_b_count = 1 }
-	:: d_step { has_b_count && !is_b_marked -> is_b_joined = 1 }
-	:: d_step { reply = (is_b_marked -> MARKED : (has_b_count -> CHECKED : RECOVERING)) }
-	:: d_step { is_intact_running && accepts_reply -> is_empty_joined = 1 }
-	:: d_step {
-		is_a_marked = is_a_mark_durable; is_b_marked = is_b_mark_durable;
-		is_a_answered = 0; is_b_answered = 0; is_marking = 0; has_b_count = 0; is_b_joined = 0
-	}
+	/* The intact voter's own check finds nothing. */
+	:: d_step { is_intact_running && !(has_lost_data(SECOND) && lacks_write(THIRD)) -> is_intact_joined = 1 }
 #ifdef PUT_BACK
-	:: check(NO_FALSE_MARK, !is_b_marked)
+	:: check(NO_FALSE_MARK, !is_b_marked[SECOND])
 #else
-	:: check(DURABILITY, is_intact_joined + is_b_joined + is_empty_joined < 2)
+	:: check(DURABILITY, is_intact_joined + is_b_joined[SECOND] + is_b_joined[THIRD] < 2)
+	:: check(ORIGINAL_IS_INTACT, !has_b_count[SECOND] && !has_b_count[THIRD])
 #endif
 	od
 }
