@@ -152,34 +152,31 @@ func TestAcceptedLossResumesAllPartitionsOfOldDisk(t *testing.T) {
 	})
 }
 
-// Expected to fail: partition 1 shows that two disks are old, so partition 2 must not serve an old row from them.
-// No voter of partition 2 is marked at first, so its recoveries do not wait for the evidence.
-func TestKnownIssueTwoOldDisksServeBeforeEvidenceOfOtherPartition(t *testing.T) {
+// Partition 1 shows that two disks are old. No voter of partition 2 is marked before that evidence arrives.
+func TestTwoOldDisksAwaitEvidenceOfOtherPartition(t *testing.T) {
 	t.Parallel()
-	sim.RunScriptSeeds(t, newOldDiskConfig(), 1, func(s *sim.Script) {
-		s.MayRepeatTerms = true
+	sim.RunScript(t, newOldDiskConfig(), func(s *sim.Script) {
 		s.SleepFor(time.Second)
 		thirdImage := s.CopyDisk(3)
 		image := commitAfterDiskCopy(s, func() { s.GetMachine(1).CrashProcess(sim.CrashPowerLoss) })
 		s.GetMachine(2).CrashProcess(sim.CrashPowerLoss)
 		cut := s.DropPeerMessages(func(_ *sim.Packet, message *peerpb.PeerMessage) bool { return message.PartitionId == 1 })
-		s.GetMachine(3).RestartFrom(thirdImage)
+		original := s.GetMachine(3).RestartFrom(thirdImage)
 		s.GetMachine(2).RestartFrom(image)
 		s.GetMachine(1).StartProcess()
 		s.SleepFor(time.Second)
 		s.Network.RemoveFilter(cut)
 		s.RequireLossReported(sim.FirstKey)
-		_, found, err := s.Store.Get(s.Control.NewTimeoutContext(sim.FailoverTimeout), sim.SecondKey)
-		s.ExpectKnownIssue(err == nil && !found, err)
-		s.RecoverPartitions()
+		s.RequireLossReported(sim.SecondKey)
+		s.GetMachine(3).RestartFrom(original)
+		s.RequireValue(s.Store, sim.SecondKey, "acknowledged")
 	})
 }
 
-// Expected to fail: an idle partition must serve again once both original disks are back.
-func TestKnownIssueLateMarkRefutesOriginalDisks(t *testing.T) {
+// A count that the idle partition took on the old disks would refute the originals.
+func TestIdlePartitionServesOnceBothOriginalDisksAreBack(t *testing.T) {
 	t.Parallel()
-	sim.SearchKnownIssue(t, 40, newOldDiskConfig(), func(s *sim.Script) (isShown bool, actual any) {
-		s.MayRepeatTerms = true
+	sim.RunScriptSeeds(t, newOldDiskConfig(), 40, func(s *sim.Script) {
 		s.TransferLeader(1, 2)
 		s.SleepFor(time.Second)
 		images := map[uint64]*sim.DiskImage{2: s.CopyDisk(2), 3: s.CopyDisk(3)}
@@ -206,9 +203,6 @@ func TestKnownIssueLateMarkRefutesOriginalDisks(t *testing.T) {
 		swapDisks()
 		s.RequireValue(s.Store, sim.FirstKey, "replicated")
 		_, _, err := s.Store.Get(s.Control.NewTimeoutContext(4*sim.FailoverTimeout), sim.SecondKey)
-		if err != nil {
-			s.RecoverPartitions()
-		}
-		return err != nil, err
+		s.RequireSuccess("get from the idle partition", err)
 	})
 }
