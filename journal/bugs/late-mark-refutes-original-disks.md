@@ -1,4 +1,4 @@
-# Open: a replica that is marked after it has taken its count refutes its original disk
+# A replica that was marked after it had taken its count refuted its original disk
 
 Found by a model tester, as a regression of [the sharing of evidence](old-disk-serves-partition-without-evidence.md).
 
@@ -6,6 +6,8 @@ Found by a model tester, as a regression of [the sharing of evidence](old-disk-s
 
 **Cause.** Those replicas had taken a recovery count before another partition's evidence marked them. The third node stored the count, which the originals then lacked.
 
-**Not fixed.** Leaving such a replica unmarked would let a disk that is proven old serve, which trades a false report for a silent loss. Making every restart wait for the check would close both cases, and slow each restart.
+**Fix.** Beside a recovering voter, a replica [takes its count only after its node's disk check](two-old-disks-recover-before-evidence.md). Leaving such a replica unmarked was rejected: a disk that is proven old would serve.
 
-**Test.** `TestKnownIssueLateMarkRefutesOriginalDisks` is expected to fail.
+A replica whose other voters all run still takes its count at once. It then refutes one original, which a partition tolerates.
+
+**Test.** `TestIdlePartitionServesOnceBothOriginalDisksAreBack` fails without the fix, at its fourth seed. `model/disk_check.pml` has the property `ORIGINAL_IS_INTACT`.

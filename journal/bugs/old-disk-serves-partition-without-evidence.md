@@ -12,16 +12,15 @@ Found by a model tester, on real processes, from a simulator failure in the meta
 |---|---|
 | Any refuted replica marks the node | Rejected by the model and a test. A partition that has recovered on a replacement disk refutes the original, so putting that back would no longer end the outage of the others |
 | An already marked replica proves the rollback again at each start | Rejected by reasoning. It would mark replicas that have caught up since |
-| Every restart waits for the check | Not built. It would cover two rolled-back disks, but each restart would wait for the node's slowest partition |
+| Every restart waits for the check | Not built. Each restart would wait for the node's slowest partition. A wait [beside a recovering voter](two-old-disks-recover-before-evidence.md) covers two rolled-back disks too |
 | One progress value per node | Not built. It needs a record and a message, and has the first option's problem |
 
 A first version let the marked replica continue after its timeout although the voter was down. That voter's next process then confirmed the count before its own check. Its reply is now dropped instead.
 
 **Cost.** Beside an empty disk, a rollback now stops all partitions of those two nodes, also idle ones that have lost nothing, since nothing can prove that. A recovery beside a marked voter waits up to 5 s for a healthy node that does not answer, and a marked replica up to 10 s for a recovering voter. In the simulator, the first commits after a restart with one intact, empty or old disk come within 3 ms of their former time (means of 20 seeds, with one to three nodes restarting). An empty replica beside one restarted voter is healthy after 521 ms instead of 430.
 
-**Still open.** `TestKnownIssueTwoOldDisksServeBeforeEvidenceOfOtherPartition` shows the first case, and the others are from reading. Another partition's evidence does not count, or may come too late:
+**Still open.** Another partition's evidence does not count, or may come too late:
 
-- beside a second rolled-back disk or a dropped tail, where no voter is marked at first and so nothing waits;
 - if it has a later recovery count than the disk;
 - if its node is unreachable until the recovery has ended, or the timeouts pass;
 - for a child that the old disk lacks, if its parent has recovered before the evidence arrived.

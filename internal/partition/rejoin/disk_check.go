@@ -11,9 +11,10 @@ import (
 // A rollback affects the node's whole log, so evidence in one partition marks all recovering replicas
 // of the node. model/disk_check.pml checks these invariants.
 //
-// Invariant: beside a marked voter, an unmarked replica takes a count only once the reachable voters have
-// answered all replicas of its node. A marked one takes a count only after the unmarked voters. Those two
-// kinds include a member of every quorum if they could hide a commit, so no leader precedes the evidence.
+// Invariant: beside a marked or recovering voter, an unmarked replica takes a count only once the reachable
+// voters have answered all replicas of its node. One that is marked or has a dropped tail takes a count only after
+// the voters with a lower lossLevel. Those two kinds include a member of every quorum if they could hide a commit,
+// so no leader precedes the evidence, and no count refutes the original of a disk that the evidence blocks.
 //
 // Invariant: the replica with the evidence is marked last, so a restart in between repeats the detection.
 
@@ -33,14 +34,14 @@ type DiskCheck struct {
 	awaitedCounts map[uint64]int
 	// hasRollback is set from the first evidence, and isMarking until markReplicas has called done.
 	hasRollback, isMarking bool
-	// callbacks run once, when a node has answered all replicas.
-	callbacks []func()
+	// callbacks holds, by node ID, the functions that run once when that node has answered all replicas.
+	callbacks map[uint64][]func()
 }
 
 // NewDiskCheck returns a DiskCheck without replicas. markReplicas must call ApplyRollback of every Service and
 // Machine of the node, each in a later turn of its loop, and then done once their records are durable.
 func NewDiskCheck(markReplicas func(done func())) *DiskCheck {
-	return &DiskCheck{markReplicas: markReplicas, awaitedCounts: make(map[uint64]int)}
+	return &DiskCheck{markReplicas: markReplicas, awaitedCounts: make(map[uint64]int), callbacks: make(map[uint64][]func())}
 }
 
 func (c *DiskCheck) addAwaitedCount(nodeID uint64, delta int) {
@@ -48,35 +49,43 @@ func (c *DiskCheck) addAwaitedCount(nodeID uint64, delta int) {
 	defer c.mutex.Unlock()
 	if c.awaitedCounts[nodeID] += delta; c.awaitedCounts[nodeID] == 0 {
 		delete(c.awaitedCounts, nodeID)
-		for _, callback := range c.callbacks {
+		for _, callback := range c.callbacks[nodeID] {
 			callback()
 		}
-		c.callbacks = nil
+		delete(c.callbacks, nodeID)
 	}
 }
 
-// callAfterAnswers runs callback when the next node has answered all replicas. callback must not use c.
-func (c *DiskCheck) callAfterAnswers(callback func()) {
+// callAfterAnswers runs callback once nodeID has answered all replicas. callback must not use c.
+func (c *DiskCheck) callAfterAnswers(nodeID uint64, callback func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.callbacks = append(c.callbacks, callback)
+	if c.awaitedCounts[nodeID] == 0 {
+		callback()
+	} else {
+		c.callbacks[nodeID] = append(c.callbacks[nodeID], callback)
+	}
 }
 
-// isPending reports whether replicas are being marked, or one awaits a node for which isReachable holds.
-func (c *DiskCheck) isPending(isReachable func(nodeID uint64) bool) bool {
+// findPendingNode returns the node with the most unanswered replicas for which isReachable holds, or 0.
+// isPending is set if there is one, or if replicas are being marked.
+func (c *DiskCheck) findPendingNode(isReachable func(nodeID uint64) bool) (nodeID uint64, isPending bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for nodeID := range c.awaitedCounts {
-		if isReachable(nodeID) {
-			return true
+	maxCount := 0
+	for id, count := range c.awaitedCounts {
+		if (count > maxCount || count == maxCount && id > nodeID) && isReachable(id) {
+			nodeID, maxCount = id, count
 		}
 	}
-	return c.isMarking
+	return nodeID, nodeID != 0 || c.isMarking
 }
 
 // isMarkingReplicas reports whether the flags of a replica on another loop may be outdated.
 func (c *DiskCheck) isMarkingReplicas() bool {
-	return c.isPending(func(uint64) bool { return false })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isMarking
 }
 
 // startMarking marks the node's replicas and then calls done on any goroutine, unless an earlier call has done so.
@@ -104,8 +113,8 @@ type diskCheckState struct {
 	// isMarkDeferred is set while the other replicas are marked for its evidence. Its own mark is then
 	// in its messages but not in its log, and its recovery does not advance.
 	isMarkDeferred bool
-	// hasCallback is set until the callback of advanceAfterAnswers has run.
-	hasCallback bool
+	// callbackIDs are the nodes for which advanceAfterAnswers has a callback that has not run.
+	callbackIDs []uint64
 	// countedNonces holds, by node ID, the nonce of the last recovery that has announced a count while it was unmarked.
 	countedNonces map[uint64]uint64
 	// waitStartTime is when awaitDiskChecks began to wait for the voters' current runs, or 0.
@@ -174,47 +183,79 @@ func (m *Machine) recordPeerCount(nodeID, nonce uint64) {
 	}
 }
 
-// advanceAfterAnswers ends the wait for the node's other replicas before the next tick.
-func (m *Machine) advanceAfterAnswers() {
-	if m.diskCheck.hasCallback {
+// advanceAfterAnswers ends the wait for the answers of nodeID to the node's other replicas before the next tick.
+func (m *Machine) advanceAfterAnswers(nodeID uint64) {
+	if nodeID == 0 || slices.Contains(m.diskCheck.callbackIDs, nodeID) {
 		return
 	}
-	m.diskCheck.hasCallback = true
-	m.service.DiskCheck.callAfterAnswers(func() {
+	m.diskCheck.callbackIDs = append(m.diskCheck.callbackIDs, nodeID)
+	m.service.DiskCheck.callAfterAnswers(nodeID, func() {
 		m.service.Loop.Post(func() {
-			if m.diskCheck.hasCallback = false; !m.isClosed && !m.recovery.hasCount {
+			m.diskCheck.callbackIDs = slices.DeleteFunc(m.diskCheck.callbackIDs, func(id uint64) bool { return id == nodeID })
+			if !m.isClosed && !m.recovery.hasCount {
 				m.SendProbes()
 			}
 		})
 	})
 }
 
+// lossLevel orders the voters' counts, so that no two voters wait for each other.
+type lossLevel int
+
+const (
+	lossLevelNone lossLevel = iota
+	lossLevelDroppedTail
+	lossLevelMarked
+)
+
+func getLossLevel(log *api.RecoveryReply) lossLevel {
+	switch {
+	case log.GetMarked():
+		return lossLevelMarked
+	case log.GetHasDroppedTail():
+		return lossLevelDroppedTail
+	}
+	return lossLevelNone
+}
+
 // awaitDiskChecks requires the replies of the first round. It reports whether the recovery must still wait,
-// and which voters must be asked again. Voters without a marked one do not wait.
+// and which voters must be asked again. A replica whose other voters are all running and unmarked does not wait.
 func (m *Machine) awaitDiskChecks() (voterIDs []uint64, isWaiting bool) {
 	newest, logs := m.recovery.newest, m.listKnownLogs()
-	if !newest.HasVoter(m.service.NodeID) || !slices.ContainsFunc(newest.Voters, func(id uint64) bool { return logs[id].GetMarked() }) {
+	mayLackCommit := func(id uint64) bool {
+		return id != m.service.NodeID && (logs[id].GetIsRecovering() || getLossLevel(logs[id]) != lossLevelNone)
+	}
+	if !newest.HasVoter(m.service.NodeID) || !slices.ContainsFunc(newest.Voters, mayLackCommit) {
 		return nil, false
 	}
 	if m.diskCheck.waitStartTime == 0 {
 		m.diskCheck.waitStartTime = m.service.Loop.Now()
 	}
 	waitDuration := m.service.Loop.Now() - m.diskCheck.waitStartTime
-	if !m.HasLostData() {
-		// No peer is healthy at a start.
-		isReachable := func(id uint64) bool {
-			return logs[id] != nil || m.service.GetView()[id].IsHealthy() || m.recovery.tickCount < omitUnhealthyTickCount
-		}
-		if isWaiting = waitDuration < ownCheckTimeout && m.service.DiskCheck.isPending(isReachable); isWaiting {
-			m.advanceAfterAnswers()
-		}
-		return nil, isWaiting
+	voterIDs = m.listUncheckedVoters(logs, waitDuration)
+	return voterIDs, waitDuration < ownCheckTimeout && m.awaitOwnCheck(logs) || voterIDs != nil
+}
+
+// awaitOwnCheck reports whether the evidence of the node's other replicas may still mark this one.
+func (m *Machine) awaitOwnCheck(logs map[uint64]*api.RecoveryReply) (isWaiting bool) {
+	if m.HasLostData() {
+		return false
 	}
-	for _, id := range newest.Voters {
+	// No peer is healthy at a start.
+	view, isStarting := m.service.GetView(), m.recovery.tickCount < omitUnhealthyTickCount
+	nodeID, isPending := m.service.DiskCheck.findPendingNode(func(id uint64) bool { return logs[id] != nil || view[id].IsHealthy() || isStarting })
+	m.advanceAfterAnswers(nodeID)
+	return isPending
+}
+
+// listUncheckedVoters returns the recovering voters with a lower lossLevel whose own checks may still mark them.
+func (m *Machine) listUncheckedVoters(logs map[uint64]*api.RecoveryReply, waitDuration time.Duration) (voterIDs []uint64) {
+	ownLevel := getLossLevel(logs[m.service.NodeID])
+	for _, id := range m.recovery.newest.Voters {
 		log := logs[id]
 		nonce, hasCount := m.diskCheck.countedNonces[id]
 		switch {
-		case !log.GetIsRecovering() || log.GetMarked() || hasCount && nonce == log.SenderNonce || slices.Contains(m.recovery.abandonedIDs, id):
+		case !log.GetIsRecovering() || getLossLevel(log) >= ownLevel || hasCount && nonce == log.SenderNonce || slices.Contains(m.recovery.abandonedIDs, id):
 		case waitDuration < peerCheckTimeout:
 			voterIDs = append(voterIDs, id)
 		case !m.service.GetView()[id].IsHealthy():
@@ -223,5 +264,5 @@ func (m *Machine) awaitDiskChecks() (voterIDs []uint64, isWaiting bool) {
 			voterIDs = append(voterIDs, id)
 		}
 	}
-	return voterIDs, voterIDs != nil
+	return voterIDs
 }

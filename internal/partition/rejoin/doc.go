@@ -49,7 +49,7 @@
 // the new count, and compares its own disk with the collected values before it answers.
 //
 // A log that lacks an entry of its own last process is from a rollback of the whole node, so the
-// [DiskCheck] then marks all recovering replicas. Recoveries beside a marked voter wait for that check.
+// [DiskCheck] then marks all recovering replicas. Recoveries beside a marked or recovering voter wait for that check.
 //
 // # Divergence
 //

@@ -61,6 +61,8 @@ var plantedScenarios = []struct {
 	{"TestVolatileHandoffSeeds", runVolatileHandoffSeed, plantedVolatileHandoffBugs},
 	{"TestMistakeSeeds", runMistakeSeed, plantedMarkBugs},
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
+	{"TestLateEvidenceSeeds", runLateEvidenceSeed, plantedDiskCheckBugs},
+	{"TestUnsharedEvidenceSeeds", runUnsharedEvidenceSeed, plantedVoterCheckBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},
 	{"TestDroppedSplitSeeds", runDroppedSplitSeed, plantedDroppedSplitBugs},
 	{"TestSplitOffRowsSeeds", runSplitOffRowsSeed, plantedSplitOffRowsBugs},
