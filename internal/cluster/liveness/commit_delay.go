@@ -19,6 +19,8 @@ const (
 type commitMonitor struct {
 	delays latencyWindow
 	score  int
+	// isPreviousSlow is the verdict on the previous sample.
+	isPreviousSlow bool
 	// slowDelay is the last slow sample.
 	slowDelay time.Duration
 	hold      recurrenceHold
@@ -30,10 +32,14 @@ type commitMonitor struct {
 // latency with another known cause.
 func (m *commitMonitor) judgeSample(delay, baseline, excused time.Duration) (isSlow bool) {
 	if baseline == 0 || delay <= max(minSlowCommitDelay, slowFactor*max(baseline, excused)) {
-		m.score = max(m.score-1, 0)
+		m.score, m.isPreviousSlow = max(m.score-1, 0), false
 		return false
 	}
-	m.score, m.slowDelay = min(m.score+slowSampleScore, slowCommitScore), delay
+	if !m.isPreviousSlow && delay > PingInterval {
+		// The previous sample has measured the start of this delay, so it counts as slow too.
+		m.score += 1 + slowSampleScore
+	}
+	m.score, m.slowDelay, m.isPreviousSlow = min(m.score+slowSampleScore, slowCommitScore), delay, true
 	return m.score == slowCommitScore
 }
 

@@ -52,3 +52,20 @@ func TestCongestionEndsWithLeadersOrTimeout(t *testing.T) {
 	require.True(t, nodes.detector.Self.IsDegraded)
 	require.False(t, nodes.detector.Self.IsCongested)
 }
+
+// Each delay lasts for two ticks, as a retransmission does.
+func TestVerdictOnDelaysDoesNotDependOnPhaseOfTicks(t *testing.T) {
+	const expectedDelayCount, fastSampleCount = 4, 3
+	for _, firstAge := range []time.Duration{10 * time.Millisecond, 90 * time.Millisecond} {
+		var monitor commitMonitor
+		delayCount := 0
+		for isSlow := false; !isSlow; delayCount++ {
+			for range fastSampleCount {
+				monitor.judgeSample(1, 1, 0)
+			}
+			monitor.judgeSample(firstAge, 1, 0)
+			isSlow = monitor.judgeSample(firstAge+PingInterval, 1, 0)
+		}
+		require.Equal(t, expectedDelayCount, delayCount, "first age %v", firstAge)
+	}
+}
