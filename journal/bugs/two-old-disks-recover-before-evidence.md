@@ -11,6 +11,9 @@ A replica with a dropped tail waits for the counts of the voters without one, as
 
 A waiting replica is now woken by the node with the most outstanding answers, and not by every node, since all replicas wait after a start of the whole cluster.
 
+A first version also waited at a cluster's founding, where no evidence can prove a rollback. That changed every simulator run by a millisecond, and so failed two tests that miss their bounds in several seeds of a hundred without it too:
+that of a [lossy link](lossy-link-is-detected-by-phase-of-ticks.md), and `TestUploadOfAnotherProcessRefusesNoPayment` (5 of 60 seeds). The founding no longer waits, which does not fix the latter.
+
 **Cost.** The time from the start to a partition's first commit in the simulator, as means of 10 seeds:
 
 | Restart | Before | After |

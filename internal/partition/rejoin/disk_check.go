@@ -123,6 +123,10 @@ type diskCheckState struct {
 
 // JoinDiskCheck adds a replica that the node has loaded. It must precede the first message of any replica.
 func (m *Machine) JoinDiskCheck() {
+	// A founded replica logs its first entry only after a recovery, so any evidence against this one has a higher count.
+	if m.target.GetDescriptor().RangeGeneration == 1 && m.log.RecoveryCount == 0 && m.log.GetLastIndex() <= initialIndex {
+		return
+	}
 	for _, id := range m.getNewestDescriptor().Voters {
 		if id != m.service.NodeID {
 			m.diskCheck.awaitedIDs = append(m.diskCheck.awaitedIDs, id)
