@@ -132,7 +132,14 @@ type rollbackHooks struct {
 
 // runPartialRollback requires that a restore has the cluster's rows after a rollback of one partition.
 func runPartialRollback(t *testing.T, hooks rollbackHooks) {
-	c, destination := startLocalCluster(t.Context(), t, 2*testTimeout, localcluster.Options{NodeCount: 6, SplitKeys: []string{"m"}}), t.TempDir()
+	prefix, actual := restoreAfterPartialRollback(t, hooks)
+	require.Equal(t, rows{prefix + "/later": "1", "~" + prefix + "/later": "1"}, actual)
+}
+
+// restoreAfterPartialRollback returns the prefix of the partition's keys, and the cluster's rows beside a restore to "~".
+func restoreAfterPartialRollback(t *testing.T, hooks rollbackHooks, serverArguments ...string) (prefix string, actual rows) {
+	options := localcluster.Options{NodeCount: 6, SplitKeys: []string{"m"}, ServerArguments: serverArguments}
+	c, destination := startLocalCluster(t.Context(), t, 2*testTimeout, options), t.TempDir()
 	c.attachToCluster()
 	// The rolled-back nodes are the voters of a data partition, and a minority of those of the metadata partition.
 	metadataIDs := c.locatePartition(api.MetadataPartitionID).Partition.Voters
@@ -174,5 +181,5 @@ func runPartialRollback(t *testing.T, hooks rollbackHooks) {
 	c.runArchiveCommand("stop", destination)
 
 	c.runCommand("backup", "restore", destination, "--to-prefix", "~")
-	require.Equal(t, rows{prefix + "/later": "1", "~" + prefix + "/later": "1"}, c.scanAll())
+	return prefix, c.scanAll()
 }
