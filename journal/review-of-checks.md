@@ -17,7 +17,7 @@ A model reviewer who had written none of them compared each with its promise.
 | e6e442d1 | As strict | By reading: the expected failure's sequence is a regular case, which also requires the commit after the original disk's return. The fixture only gains a dependency |
 | 2b76f92c | As strict | By reading: `earlier_client_test.go` has the commit without loss counts |
 | 87cba381 | Weaker, reported to its owner | The feed's initial scan may restart six times, and leaving a cut-off gateway has no bound but the client's timeout |
-| 759da94b | Weaker, reported to its owner | It lightened a flood and also raised the cap from 1,200 to 1,500 MiB. No earlier find was repeated at the new cap |
+| 759da94b | Weaker, reported to its owner | It lightened a flood and also raised the cap from 1,200 to 1,500 MiB. f7f59ac5 has restored the cap |
 | b52483ad, ea71258c, 44e45410 | As strict | By reading. These are later changes, each of which comes with a fix |
 | 8553e994, 12c64425 | Weaker, and repaired | They accepted an outage after any failure within 6.5 s of a return or restart. That is now 500 ms, as the manual's "few round trips" |
 

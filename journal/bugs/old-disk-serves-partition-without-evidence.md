@@ -27,4 +27,4 @@ A first version let the marked replica continue after its timeout although the v
 
 **Tests.** `TestEvidenceOfOnePartitionMarksAllReplicasOfOldDisk`, `TestRecoveryBesideRunningVoterAwaitsEvidenceOfOtherPartition` and `TestOldDiskSeeds`. `TestOriginalDiskIsIntactForPartitionThatNoOtherDiskHasServed` guards against the first option. `TestOmittedVoterReportsDivergenceAtFirstEntryOfTerm` needs an undetected rollback, so it now withholds the other partitions' evidence.
 
-A model tester then showed one more case on real processes, in three of three runs: the partition with the evidence had moved to the node after the snapshot. A replica that the disk lacks proves nothing, since an original disk that is put back lacks it too. It has no test.
+A model tester then showed one more case on real processes, in three of three runs: the partition with the evidence had moved to the node after the snapshot. A replica that the disk lacks proves nothing, since an original disk that is put back lacks it too. `TestKnownIssueOldDiskServesBesideEvidenceOfMovedPartition` shows it.
