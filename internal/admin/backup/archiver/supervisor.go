@@ -52,7 +52,8 @@ type supervisor struct {
 	// maxTimestamp is the highest that a shard has reported.
 	maxTimestamp int64
 	// heldShards replaces shards in the progress while the destination cannot be checked.
-	heldShards []*api.ShardProgress
+	heldShards    []*api.ShardProgress
+	completeTimes completeTimeLimiter
 	// interruption is set once the feed has lost changes, or differs from the destination.
 	interruption error
 }
@@ -158,10 +159,11 @@ func cloneShards(shards []*api.ShardProgress) []*api.ShardProgress {
 func (s *supervisor) getProgress() (shards []*api.ShardProgress, interruption error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.heldShards != nil {
-		return cloneShards(s.heldShards), s.interruption
+	if shards = cloneShards(s.shards); s.heldShards != nil {
+		shards = cloneShards(s.heldShards)
 	}
-	return cloneShards(s.shards), s.interruption
+	s.completeTimes.limitCompleteTimes(shards)
+	return shards, s.interruption
 }
 
 func (s *supervisor) updateShard(shard uint32, update func(*api.ShardProgress)) {
