@@ -12,6 +12,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
+	"github.com/handoffdb/handoffdb/internal/admin"
 	"github.com/handoffdb/handoffdb/internal/admin/backup"
 	"github.com/handoffdb/handoffdb/internal/admin/backup/archiver"
 )
@@ -91,4 +92,32 @@ func TestRangeCopyChecksForLongerThanTransactionTimeout(t *testing.T) {
 	_, _ = pipe.Write(content)
 	require.NoError(t, pipe.Close())
 	require.NoError(t, <-result)
+}
+
+func TestPruningMovesFromNodeThatFailsItsTask(t *testing.T) {
+	c, destination := startCluster(t), t.TempDir()
+	c.runArchiveCommand("start", destination)
+	c.runArchiveCommand("start", destination, "--new-base")
+	// A file in place of the directory fails the new tasks of the coordinator's node, which gets the deletion first.
+	scratchPath := filepath.Join(c.getDataDirectory(c.locatePartition(api.MetadataPartitionID).LeaderId), "scratch")
+	c.waitUntil("the scratch directory is replaced", func() bool {
+		return os.RemoveAll(scratchPath) == nil && os.WriteFile(scratchPath, nil, 0o600) == nil
+	})
+	record := &api.ArchiveRecord{}
+	c.requireSuccess(c.admin.UpdateMessage(c.ctx, admin.ArchiveKey, record, func() error {
+		record.HistoryRetention = int64(time.Millisecond)
+		return nil
+	}))
+	c.waitUntil("one generation remains", func() bool { return len(listFiles(t, destination, "[0-9]*")) == 1 })
+}
+
+func TestVerifyReportsLostPieceOfEarlierGeneration(t *testing.T) {
+	c, destination := startCluster(t), t.TempDir()
+	c.runArchiveCommand("start", destination)
+	c.runArchiveCommand("start", destination, "--new-base")
+	c.runCommand("backup", "verify", destination)
+	require.NoError(t, os.Remove(listFiles(t, destination, "*/base/0/*")[0]))
+	c.requireCommandFailure("destination has lost objects", "backup", "verify", destination)
+	require.NoError(t, os.RemoveAll(listFiles(t, destination, "*/manifests")[0]))
+	c.runCommand("backup", "verify", destination)
 }

@@ -10,6 +10,6 @@
 
 **Cost.** While a partition is down or held back by a large commit, its shard moves a few times in vain, and the status shows that error.
 
-**Tests.** `TestArchiveTaskMovesFromNodeWhoseDestinationHangs` in `e2e`, `TestStallTimeoutDoublesUntilTaskCompletesObject` and `TestSlowDestinationStallsTaskOnlyOnce`.
+**Tests.** `TestArchiveTaskMovesFromNodeWhoseDestinationHangs` in `e2e`, `TestStallTimeoutDoublesUntilTaskCompletesObject` and `TestSlowDestinationStallsTaskOnlyOnce`. `TestPruningMovesFromNodeThatFailsItsTask` times out if a deletion gets only one attempt.
 
 **A lead that did not repeat.** At 1adb5090, `archive stop` of `TestArchiveInS3` once never returned, in a `-race` build on a busy machine. Three such runs now pass, beside other clusters on three CPUs. A task without progress, or the minimum speed of an upload, would explain it, and both are fixed. The cause is not established. The command prints the last error each second.

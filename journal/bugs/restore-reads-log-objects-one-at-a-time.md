@@ -8,4 +8,4 @@
 
 **Cost.** Up to 2 MB and 16 descriptors per task.
 
-**Test.** `TestLogObjectsAreOpenedConcurrentlyAndReadInOrder`.
+**Test.** `TestLogObjectsAreOpenedConcurrentlyAndReadInOrder` fails with "the downloads are sequential" if a reader opens one object at a time.

@@ -81,6 +81,15 @@ func (s *archiveSource) explainFailure(ctx context.Context, err error) error {
 	return s.archive.ExplainDamage(ctx, s.plan, err)
 }
 
+func (s *archiveSource) checkEarlierGenerations(ctx context.Context) error {
+	err := s.archive.CheckGenerationsBefore(objectstore.WithRetries(ctx, s.Progress.recordFailure), s.plan.Generation)
+	if errors.Is(err, archive.ErrLostObject) || errors.Is(err, archive.ErrDamaged) {
+		return fmt.Errorf("%w; the instants from %s to %s are intact; to accept the loss of earlier ones, move that generation's manifests directory away",
+			err, archive.FormatTimestamp(s.plan.FirstTimestamp), archive.FormatTimestamp(s.plan.LastTimestamp))
+	}
+	return err
+}
+
 func (s *archiveSource) getManifest() *Manifest { return s.manifest }
 
 // computeChecksum identifies the rows of timestamp, whichever base copy they are read from.

@@ -70,13 +70,18 @@ func (s *directorySource) executeStep(ctx context.Context, phaseName string, ste
 	return m.summarize(), err
 }
 
-// Verify reads a whole backup, or what a restore of an archive would read.
+// Verify reads a whole backup, or what a restore of an archive would read. Without a timestamp, it also lists the
+// objects of the earlier generations.
 func Verify(ctx context.Context, options Options) (Summary, error) {
 	opened, err := openSource(ctx, Connections{}, options)
 	if err != nil {
 		return Summary{}, err
 	}
-	return opened.executeStep(ctx, "verifying", &api.RestoreStep{Parallelism: uint32(options.Parallelism)})
+	summary, err := opened.executeStep(ctx, "verifying", &api.RestoreStep{Parallelism: uint32(options.Parallelism)})
+	if source, isArchive := opened.(*archiveSource); isArchive && err == nil && options.Timestamp == 0 {
+		err = source.checkEarlierGenerations(ctx)
+	}
+	return summary, err
 }
 
 // ListSplitKeys returns the keys at which a restore splits the cluster. It reads no rows.
