@@ -149,6 +149,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A disaster would lose the last {{ $value | humanizeDuration }} of commits. `handoffdb backup archive status` names the cause."
+      # No surviving disk may know of the archive, but Prometheus does.
+      - alert: HandoffDBArchiveIsLost
+        expr: max(handoffdb_archive_generation) < max(max_over_time(handoffdb_archive_generation[2d])) unless max(handoffdb_archive_lag_seconds)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has lost the start of its archive, and archives nothing. Repeat `handoffdb backup archive start` with all its flags."
       - alert: HandoffDBBackupIsOld
         expr: max(handoffdb_backup_age_seconds) > 2 * 86400 or absent(handoffdb_backup_age_seconds)
         for: 1h

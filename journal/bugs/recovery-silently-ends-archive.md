@@ -14,4 +14,8 @@
 
 In a larger cluster, other nodes could keep the settings of their tasks on disk. But a node that has missed a `stop`, or a change of the destination or key, has the same disk as one whose cluster has lost the start. Resuming from it could send all rows to a destination that the operator has given up.
 
-The alert `HandoffDBBackupIsOld` fires an hour after the recovery, or two days after an earlier backup. `TestKnownIssueRecoveryLosesStartOfArchive` in `e2e` expects the ended archive.
+So the archive cannot continue, and the cluster cannot even know that it had one. A warning after every loss of metadata would need a command that dismisses it in clusters without an archive.
+
+**The alert.** Prometheus does outlast the recovery. The coordinator exports the ID of its latest generation, which a stop keeps and a lost start lowers. `HandoffDBArchiveIsLost` fires after a minute with a lower ID and no running archive, where `HandoffDBBackupIsOld` took an hour to two days. It stays silent if the cluster returns to an earlier archive that was still running, which then continues at its own destination.
+
+`TestGenerationMetricOutlastsStopButNotLossOfStart` shows the series on real nodes, and `TestAlertsFireAndResolve` the rule. `TestKnownIssueRecoveryLosesStartOfArchive` in `e2e` expects the ended archive.
