@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"os/signal"
 	"strconv"
 	"syscall"
@@ -61,28 +60,6 @@ func limitToRequestTimeout(ctx context.Context) (context.Context, context.Cancel
 		return context.WithCancel(ctx)
 	}
 	return context.WithTimeout(ctx, requestTimeout)
-}
-
-// limitProgressWait yields the items of read, and fails if it waits longer than timeout for one. 0 is unlimited.
-func limitProgressWait[Item any](ctx context.Context, subject string, timeout time.Duration, read func(context.Context) iter.Seq2[Item, error]) iter.Seq2[Item, error] {
-	if timeout == 0 {
-		return read(ctx)
-	}
-	return func(yield func(Item, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		timer := time.AfterFunc(timeout, cancel)
-		defer timer.Stop()
-		for item, err := range read(ctx) {
-			if !timer.Stop() {
-				err = fmt.Errorf("the %s has made no progress for %v; see --timeout and \"handoffdb diagnose\"", subject, timeout)
-			}
-			if !yield(item, err) || err != nil {
-				return
-			}
-			timer.Reset(timeout)
-		}
-	}
 }
 
 const copyTimeoutHelp = "\n\nCopying replicas takes time, so only an explicit --timeout limits the wait.\nThe change continues if the command ends early."

@@ -46,7 +46,7 @@ FILE is replaced only once the export is complete. "import" reads it back byte f
 	addPriorityFlag(command, client.PriorityBatch)
 	command.Flags().Var(&job.format, "format", "syntax of the file (default: csv for *.csv, otherwise jsonl)")
 	command.Flags().StringVar(&job.part, "part", "", "export this `line` of \"export-plan create\"")
-	command.Flags().DurationVar(&job.timeout, "timeout", 0, "how long to wait for the next row; 0 is unlimited")
+	command.Flags().DurationVar(&job.timeout, "timeout", 0, "how long to wait for further rows; 0 is unlimited")
 	job.bounds.register(command)
 	command.MarkFlagsMutuallyExclusive("part", "start")
 	command.MarkFlagsMutuallyExclusive("part", "end")

@@ -39,7 +39,7 @@ func (f *feedReadFlags) parseOptions(command *cobra.Command) (options client.Fee
 	return options, nil
 }
 
-// readFeedWithTimeout is ReadFeed, and fails if it waits longer than --timeout for an event.
+// readFeedWithTimeout is ReadFeed, and fails after --timeout without progress.
 func readFeedWithTimeout(ctx context.Context, database *client.Client, name string, options client.FeedOptions) iter.Seq2[client.FeedEvent, error] {
 	return limitProgressWait(ctx, "feed", requestTimeout, func(ctx context.Context) iter.Seq2[client.FeedEvent, error] {
 		return database.ReadFeed(ctx, name, options)

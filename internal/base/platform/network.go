@@ -34,8 +34,9 @@ const (
 // network multiplexes a client's requests over one connection per address. Renewals of leases and pings may have a second one.
 type network struct {
 	tlsConfig *tls.Config
-	// socketAddresses is that of system.
+	// socketAddresses and meter are those of system.
 	socketAddresses map[string]string
+	meter           *transferMeter
 	// dialContext ends when the network is closed.
 	dialContext context.Context
 	cancelDials context.CancelFunc
@@ -266,7 +267,7 @@ func (c *connection) run(n *network) {
 	conn.Flush()
 	for {
 		response := &api.Response{}
-		if err := conn.Receive(response); err != nil {
+		if err := n.meter.receiveResponse(conn, response); err != nil {
 			c.fail(fmt.Errorf("connection to %s: %w", c.address, err))
 			return
 		}

@@ -21,12 +21,16 @@ func FromContext(ctx context.Context) Platform {
 var monotonicOrigin = time.Now()
 
 // system is the Platform of the operating system.
-type system struct{ socketAddresses map[string]string }
+type system struct {
+	socketAddresses map[string]string
+	// meter may be nil.
+	meter *transferMeter
+}
 
 // NewRedirectingContext returns a context with the operating system's Platform, whose networks
 // dial socketAddress for the node at address.
 func NewRedirectingContext(ctx context.Context, address, socketAddress string) context.Context {
-	return NewContext(ctx, system{map[string]string{address: socketAddress}})
+	return NewContext(ctx, system{socketAddresses: map[string]string{address: socketAddress}})
 }
 
 func (system) GetMonotonicTime() time.Duration { return time.Since(monotonicOrigin) }
@@ -55,6 +59,6 @@ func (system) Go(task func()) { go task() }
 
 func (s system) NewNetwork(tlsConfig *tls.Config) Network {
 	n := newNetwork(tlsConfig)
-	n.socketAddresses = s.socketAddresses
+	n.socketAddresses, n.meter = s.socketAddresses, s.meter
 	return n
 }
