@@ -64,9 +64,6 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 		return fmt.Errorf("--timeout is %v, expected at least 0", j.timeout)
 	}
 	j.format = cmp.Or(j.format, rowfile.GetDefaultFormat(path))
-	if isStandardOutput(path) {
-		path = standardStreamPath
-	}
 	var part bulk.Part
 	if command.Flags().Changed("part") {
 		part, err = bulk.ParsePart(j.part)
@@ -79,6 +76,11 @@ func (j *exportJob) exportFile(command *cobra.Command, path string) (err error) 
 	startTime := time.Now()
 	err = runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, _ *admin.Admin) error {
 		defer startProgressReports(command, j)()
+		if isRedirected, err := interruptible.Call(ctx, path, func() (bool, error) { return isStandardOutput(path), nil }, nil); err != nil {
+			return err
+		} else if isRedirected {
+			path = standardStreamPath
+		}
 		rows := limitProgressWait(ctx, "export", j.timeout, func(ctx context.Context) iter.Seq2[client.Row, error] {
 			if part.Snapshot != nil {
 				return part.Scan(ctx, database)
@@ -136,18 +138,24 @@ func writeOutput(ctx context.Context, path string, writeContent func(*os.File) e
 	if path == standardStreamPath {
 		return writeContent(os.Stdout)
 	}
-	path, err := resolveLinks(path)
+	var target string
+	var isReplaced bool
+	if err := interruptible.Run(ctx, path, func() (err error) {
+		target, err = resolveLinks(path)
+		info, statErr := os.Lstat(target)
+		isReplaced = !descriptorPathPattern.MatchString(target) && (statErr != nil || info.Mode().IsRegular())
+		return err
+	}); err != nil {
+		return err
+	}
+	if isReplaced {
+		return atomicfile.WriteInterruptibly(ctx, target, 0o600, writeContent)
+	}
+	file, err := interruptible.OpenFile(ctx, target, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	if info, err := os.Lstat(path); !descriptorPathPattern.MatchString(path) && (err != nil || info.Mode().IsRegular()) {
-		return atomicfile.WriteWith(path, 0o600, writeContent)
-	}
-	file, err := interruptible.OpenFile(ctx, path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(writeContent(file), file.Close())
+	return cmp.Or(writeContent(file), interruptible.NewFile(ctx, file).Close())
 }
 
 func (j *exportJob) writeRows(output io.Writer, rows iter.Seq2[client.Row, error]) error {

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,16 +71,17 @@ func (j *importJob) importFile(command *cobra.Command, path string) (err error) 
 	if j.file.Format = cmp.Or(j.file.Format, rowfile.GetDefaultFormat(path)); j.file.HasNoHeader && j.file.Format != rowfile.FormatCSV {
 		return errors.New("--no-header needs --format csv")
 	}
+	stopReports := sync.OnceFunc(startProgressReports(command, j))
+	defer stopReports()
 	input := os.Stdin
 	if path != standardStreamPath {
 		if input, err = interruptible.OpenFile(command.Context(), path, os.O_RDONLY, 0); err != nil {
 			return err
 		}
-		defer input.Close()
+		defer interruptible.NewFile(command.Context(), input).Close()
 	}
 	startTime := time.Now()
 	err = runBulkAction(command.Context(), func(ctx context.Context, database *client.Client, cluster *admin.Admin) error {
-		defer startProgressReports(command, j)()
 		if err := j.checkFile(ctx, input); err != nil {
 			return fmt.Errorf("%s: %w; nothing was imported", path, err)
 		}
@@ -89,7 +91,7 @@ func (j *importJob) importFile(command *cobra.Command, path string) (err error) 
 		}
 		return nil
 	})
-	if err != nil {
+	if stopReports(); err != nil {
 		return err
 	}
 	return printRowCount(command, "Imported", j.loader.RowCount.Load(), startTime)
@@ -98,7 +100,7 @@ func (j *importJob) importFile(command *cobra.Command, path string) (err error) 
 // checkFile reads a regular file once without writing.
 func (j *importJob) checkFile(ctx context.Context, input *os.File) error {
 	defer j.checkedLine.Store(0)
-	info, err := input.Stat()
+	info, err := interruptible.Call(ctx, input.Name(), input.Stat, nil)
 	if err != nil || !info.Mode().IsRegular() {
 		return err
 	}
@@ -106,10 +108,14 @@ func (j *importJob) checkFile(ctx context.Context, input *os.File) error {
 	if err != nil {
 		return err
 	}
-	return rowfile.ReadRows(io.NewSectionReader(input, offset, info.Size()), j.file, func(row rowfile.Row) error {
+	if err := rowfile.ReadRows(io.LimitReader(interruptible.NewFile(ctx, input), info.Size()), j.file, func(row rowfile.Row) error {
 		j.checkedLine.Store(row.Line)
 		return ctx.Err()
-	})
+	}); err != nil {
+		return err
+	}
+	_, err = input.Seek(offset, io.SeekStart)
+	return err
 }
 
 func (j *importJob) loadFile(ctx context.Context, input io.Reader) error {

@@ -6,7 +6,9 @@
 
 **Cause.** A context cannot end a system call.
 
-**Fix.** Package `interruptible` runs each such call in a goroutine, which the caller abandons half a second after the end of its context. The directory store, the data files of a backup, and the streams of `import` and `export` use it. The progress line names a blocked path, or points to `diagnose` after 5 s without a change. The temporary file of an export, and the first pass of an import, on a hung mount still need the second signal.
+**Fix.** Package `interruptible` runs each such call in a goroutine, which the caller abandons half a second after the end of its context. The directory store, the data files of a backup, and the streams of `import` and `export` use it. The progress line names a blocked path, or points to `diagnose` after 5 s without a change.
+
+**Second fix.** On a hung mount, `export` still ignored the signal while it resolved its path, or created, closed, synced or removed its temporary file. So did the first pass of `import`, which also reported nothing while it opened its file. Those calls are now interruptible too. A mount that answers nothing cannot remove the temporary file, so the error names it. `TestOneSignalEndsImportAndExportOnHungMount` failed in all five cases before. It needs the right to mount a FUSE file system, and is skipped otherwise.
 
 **Cost.** One goroutine and one copy per block of 64 to 256 KB.
 

@@ -3,14 +3,19 @@
 package atomicfile
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 
 	"github.com/handoffdb/handoffdb/internal/disk/volume"
+	"github.com/handoffdb/handoffdb/internal/util/interruptible"
 )
 
 // Write replaces the file at path durably.
@@ -23,20 +28,35 @@ func Write(path string, content []byte, mode os.FileMode) error {
 
 // WriteWith is Write for the content that writeContent writes to the new file.
 func WriteWith(path string, mode os.FileMode, writeContent func(*os.File) error) error {
+	return WriteInterruptibly(context.Background(), path, mode, writeContent)
+}
+
+// WriteInterruptibly is WriteWith, and abandons a system call that blocks after ctx has ended.
+func WriteInterruptibly(ctx context.Context, path string, mode os.FileMode, writeContent func(*os.File) error) error {
 	directory := filepath.Dir(path)
+	temporaryPath := filepath.Join(directory, getTemporaryPrefix(path)+rand.Text())
 	// The mode is set at the creation, since some network file systems refuse chmod.
-	temporary, err := os.OpenFile(filepath.Join(directory, getTemporaryPrefix(path)+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
+	temporary, err := interruptible.OpenFile(ctx, temporaryPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil && ctx.Err() == nil {
 		return err
 	}
-	defer os.Remove(temporary.Name())
-	if err := errors.Join(writeContent(temporary), temporary.Sync(), temporary.Close()); err != nil {
-		return err
+	if err == nil {
+		file := interruptible.NewFile(ctx, temporary)
+		if err = writeContent(temporary); err == nil {
+			err = file.Sync()
+		}
+		err = cmp.Or(err, file.Close())
 	}
-	if err := os.Rename(temporary.Name(), path); err != nil {
-		return err
+	if err == nil {
+		err = interruptible.Run(ctx, path, func() error { return os.Rename(temporaryPath, path) })
 	}
-	return volume.SyncDirectory(volume.FileSystem, directory)
+	if err == nil {
+		return interruptible.Run(ctx, directory, func() error { return volume.SyncDirectory(volume.FileSystem, directory) })
+	}
+	if removal := interruptible.Run(ctx, temporaryPath, func() error { return os.Remove(temporaryPath) }); removal != nil && !errors.Is(removal, fs.ErrNotExist) {
+		return fmt.Errorf("%w; %s may remain", err, temporaryPath)
+	}
+	return err
 }
 
 // randomSuffixPattern matches the results of rand.Text, and no suffix that an operator would choose.
