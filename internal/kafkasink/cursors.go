@@ -21,7 +21,9 @@ const (
 	markerSuffix = " start"
 	// partitionCountHeader is on each cursor, apart from those of format version 4.
 	partitionCountHeader = "partition-count"
-	maxCursorFetchBytes  = 4 << 20
+	// topicIDHeader is there too, unless the brokers have no topic IDs.
+	topicIDHeader       = "topic-id"
+	maxCursorFetchBytes = 4 << 20
 )
 
 func (c *Config) getIDPrefix() string { return fmt.Sprintf("handoffdb/%s/%s/", c.Feed.Name, c.Topic) }
@@ -137,6 +139,9 @@ func storeCursor(cursorsByID map[string]*kgo.Record, cursor *kgo.Record) {
 func (s *Sink) continueFrom(cursor *kgo.Record) error {
 	s.Cursor = string(cursor.Value)
 	for _, header := range cursor.Headers {
+		if header.Key == topicIDHeader && s.topicID != "" && string(header.Value) != s.topicID {
+			return fmt.Errorf("topic %q has been deleted and created again, so it lacks the changes up to the cursor; use a new topic or a new cursor topic", s.config.Topic)
+		}
 		if header.Key != partitionCountHeader {
 			continue
 		}
@@ -150,6 +155,9 @@ func (s *Sink) continueFrom(cursor *kgo.Record) error {
 }
 
 func (s *Sink) newCursorRecord(cursor string) *kgo.Record {
-	header := kgo.RecordHeader{Key: partitionCountHeader, Value: []byte(strconv.Itoa(s.partitionCount))}
-	return &kgo.Record{Key: []byte(s.id), Value: []byte(cursor), Headers: []kgo.RecordHeader{header}}
+	headers := []kgo.RecordHeader{{Key: partitionCountHeader, Value: []byte(strconv.Itoa(s.partitionCount))}}
+	if s.topicID != "" {
+		headers = append(headers, kgo.RecordHeader{Key: topicIDHeader, Value: []byte(s.topicID)})
+	}
+	return &kgo.Record{Key: []byte(s.id), Value: []byte(cursor), Headers: headers}
 }

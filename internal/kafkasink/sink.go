@@ -62,6 +62,8 @@ type Sink struct {
 	id string
 	// partitionCount partitions of the topic get changes.
 	partitionCount int
+	// topicID is "" if the brokers have no topic IDs.
+	topicID string
 	// Cursor is the last one that this sink or a predecessor has committed, or "".
 	Cursor string
 }

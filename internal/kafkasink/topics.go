@@ -21,7 +21,7 @@ const (
 	topicPollInterval = 100 * time.Millisecond
 )
 
-// prepareTopics sets s.partitionCount, and creates or checks the cursor topic.
+// prepareTopics sets s.partitionCount and s.topicID, and creates or checks the cursor topic.
 func (s *Sink) prepareTopics(ctx context.Context) error {
 	admin := kadm.NewClient(s.kafka)
 	topics, err := admin.ListTopics(ctx, s.config.Topic)
@@ -30,6 +30,9 @@ func (s *Sink) prepareTopics(ctx context.Context) error {
 	}
 	partitions := topics[s.config.Topic].Partitions
 	s.partitionCount = len(partitions)
+	if id := topics[s.config.Topic].ID; id != (kadm.TopicID{}) {
+		s.topicID = id.String()
+	}
 
 	err = checkCursorTopic(ctx, admin, s.config.CursorTopic, partitions.NumReplicas())
 	if !errors.Is(err, kerr.UnknownTopicOrPartition) {
