@@ -36,17 +36,11 @@ func TestParticipantWithFastClockReportsLostCommitAsExpired(t *testing.T) {
 	sim.RunDisjointScript(t, func(s *sim.Script) { s.RequireStatus(loseCommitOfFastNodes(s), client.StatusExpired) })
 }
 
-// Expected to fail: the status of an acknowledged commit that is lost must be "expired".
-func TestKnownIssueLostCommitIsReportedAbortedBeforeFormatVersion4(t *testing.T) {
+func TestLostCommitIsReportedExpiredBeforeFormatVersion4(t *testing.T) {
 	t.Parallel()
 	config := sim.NewScriptConfig()
 	config.FormatVersion = 3
-	sim.RunConfiguredDisjointScript(t, config, func(s *sim.Script) {
-		id := loseCommitOfFastNodes(s)
-		status, err := s.Store.GetStatus(s.NewContext(), id)
-		s.RequireSuccess("query the status", err)
-		s.ExpectKnownIssue(status == client.StatusAborted, status)
-	})
+	sim.RunConfiguredDisjointScript(t, config, func(s *sim.Script) { s.RequireStatus(loseCommitOfFastNodes(s), client.StatusExpired) })
 }
 
 // Only the home has a tag to check. The control request, like one of format version 3, has no loss counts.

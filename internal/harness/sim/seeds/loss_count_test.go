@@ -39,8 +39,11 @@ type lossPayment struct {
 }
 
 func runLossCountSeed(seed uint64, trace io.Writer) sim.Result {
+	return runLossCountScenario(seed, trace, sim.NewScriptConfig())
+}
+
+func runLossCountScenario(seed uint64, trace io.Writer, config sim.ClusterConfig) sim.Result {
 	return sim.RunScenario(seed, trace, func(c *sim.Cluster) {
-		config := sim.NewScriptConfig()
 		config.NodeCount = 6
 		s := startScript(c, config)
 		for range c.DrawInt(1, 2) {
@@ -200,4 +203,11 @@ func (r *lossRun) checkPayment(p *lossPayment, isReported bool) {
 func TestLossCountSeeds(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, runLossCountSeed, *sim.SeedCount, strings.Fields("loss_status_committed loss_status_aborted loss_status_expired loss_half_payments_reported"))
+}
+
+func TestFormatVersion3LossCountSeeds(t *testing.T) {
+	t.Parallel()
+	config := sim.NewScriptConfig()
+	config.FormatVersion = 3
+	runSeeds(t, func(seed uint64, trace io.Writer) sim.Result { return runLossCountScenario(seed, trace, config) }, max(*sim.SeedCount/8, 1), nil)
 }

@@ -12,7 +12,7 @@ var plantedLossCountBugs = []plantedBug{
 	}}},
 	{"an abort for a query with a stale loss count", "txn/records/loss_counts.go", []replacement{{
 		"v.isLossCountStale(*status.LossCount)",
-		"v.isPreparedBeforeLoss(status)",
+		"status.PrepareTimestamp < v.leader.Partition.State.LostBefore",
 	}}},
 	{"an abort for another cluster's ID", "txn/records/foreign.go", []replacement{{
 		" || v.lacksClusterTag(id)",
