@@ -26,8 +26,17 @@ func (n *Node) ListPeers() (memberIDs, absentIDs []uint64) {
 
 // HasReachablePeer implements cleanstop.Node.
 func (n *Node) HasReachablePeer() bool {
+	return n.hasPeer(func(peer liveness.Peer) bool { return peer.IsReachable })
+}
+
+// HasRemainingPeer implements cleanstop.Node.
+func (n *Node) HasRemainingPeer() bool {
+	return n.hasPeer(func(peer liveness.Peer) bool { return peer.IsReachable && !peer.IsStopping })
+}
+
+func (n *Node) hasPeer(isMatch func(liveness.Peer) bool) bool {
 	for id, peer := range n.getSharedView() {
-		if id != n.id && peer.IsReachable {
+		if id != n.id && isMatch(peer) {
 			return true
 		}
 	}

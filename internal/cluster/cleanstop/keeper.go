@@ -24,8 +24,8 @@ const (
 	admissionPollInterval = 20 * time.Millisecond
 	// roundTimeout bounds the requests of one poll.
 	roundTimeout = 3 * time.Second
-	// stopTimeout is the most that a receipt delays the stop of a whole cluster. stopRetryTimeout follows it if the
-	// metadata partition still has a majority, and covers its failover and a dozen long round trips.
+	// stopTimeout is the most that a receipt delays the stop of a whole cluster. stopRetryTimeout follows it if a peer
+	// remains and the metadata partition may have a majority. It covers its failover and a dozen long round trips.
 	stopTimeout, stopRetryTimeout = 2 * time.Second, 8 * time.Second
 )
 
@@ -39,6 +39,8 @@ type Node interface {
 	ListPeers() (memberIDs, absentIDs []uint64)
 	// HasReachablePeer reports whether another node exchanges pings with this process, and so has admitted it.
 	HasReachablePeer() bool
+	// HasRemainingPeer reports whether a reachable peer has not announced its exit.
+	HasRemainingPeer() bool
 	// StartReceiptRead returns the argument for SetReceipts of a read that begins afterwards.
 	StartReceiptRead() (readID uint64)
 	// SetReceipts replaces the receipts. It retains them.

@@ -54,7 +54,9 @@ func StoreReceipt(ctx context.Context, config Config) (replicaCount int, err err
 	if replicaCount = len(receipt.Load().Replicas); replicaCount == 0 {
 		return 0, nil
 	}
-	if err = submitReceipt(firstContext, config, receipt.Load()); err != nil && firstContext.Err() != nil && config.Node.CanReachMetadata() {
+	err = submitReceipt(firstContext, config, receipt.Load())
+	// CanReachMetadata counts the unmonitored metadata replicas, so only the peers show a stop of the whole cluster.
+	if err != nil && firstContext.Err() != nil && config.Node.CanReachMetadata() && config.Node.HasRemainingPeer() {
 		retryContext, cancel := system.WithTimeout(ctx, stopRetryTimeout)
 		defer cancel()
 		err = submitReceipt(retryContext, config, receipt.Load())
