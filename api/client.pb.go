@@ -2989,7 +2989,7 @@ type Status struct {
 	Prepared bool `protobuf:"varint,5,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// With prepared: the timestamp of the sender's record. Ignored if loss_count is present.
 	PrepareTimestamp int64 `protobuf:"varint,6,opt,name=prepare_timestamp,json=prepareTimestamp,proto3" json:"prepare_timestamp,omitempty"`
-	// With prepared: the receiver's loss count in the prepare record that lists it. Needs format version 4.
+	// With prepared: the receiver's loss count in the prepare record that lists it. Earlier builds omit it before format version 4.
 	LossCount *uint64 `protobuf:"varint,200,opt,name=loss_count,json=lossCount,proto3,oneof" json:"loss_count,omitempty"`
 	// With prepared: those of the sender's record. While that session's lease names the transaction,
 	// a receiver without a record awaits its commit, unless conflict is set.

@@ -17,7 +17,7 @@ A client fixes each participant's count before the first commit request. Commits
 | A client with a stale route | A statement is admitted, and its answer has the route. A commit is refused without a log entry. If no other copy can have reached a leader, that is a definite abort, and a one-shot commit whose ID nobody has asked for is repeated with a new ID. Redirects and failed dials now say that their copy was not executed |
 | An open context on the home | It no longer proves that an ID with an old tag follows the loss, since a delayed first statement can create one |
 | A client of format version 3 | `copy_age.go` keeps the clock checks. The leader takes the record's counts from its directory, so queries between participants are exact for these clients too |
-| A node of format version 3 | It ignores the new fields, and still gets the copy age. Records and queries have counts only once version 4 is active |
+| A node of format version 3 | It ignores the new fields, and still gets the copy age. Records and queries had counts only once version 4 was active, which [was needless](bugs/lost-commit-is-aborted-before-format-4.md) |
 | A gateway of format version 3 | It drops the token's counts together with their flag, so the transaction continues as one of that version |
 
 Start times before the loss still expire. That comparison can only yield `expired`, or refuse a commit that has no record. It is the expiry: a loss advances the partition's expiry timestamp to `LostBefore`.

@@ -26,7 +26,7 @@ func (m *Manager) startServices(replica Replica) {
 	leader, view := &m.leader, transactionView{m}
 	waitingReads := service.NewWaitingReads(leader)
 
-	m.records = records.NewView(leader, replica)
+	m.records = records.NewView(leader)
 	m.resolver = resolver.NewService(leader, replica, replica, view, &m.resolverLimits)
 	m.cuts = cut.NewService(leader, replica, replica, view, &m.CutGroups)
 	m.restore = restore.NewService(leader, view, func(writes []*api.Mutation) *api.Response { return m.disk.checkDiskSpace(nil, writes) })

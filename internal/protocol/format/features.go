@@ -32,9 +32,6 @@ const VolatileHandoffs Feature = 5
 // JointResizes changes between three and five voters in one joint quorum, which an api.Resize describes.
 const JointResizes Feature = 5
 
-// LossCounts puts the loss counts of the participants in prepare records and status queries.
-const LossCounts Feature = 4
-
 // NamedSnapshots adds the catalog of snapshots, their pins and their log entries.
 const NamedSnapshots Feature = 4
 

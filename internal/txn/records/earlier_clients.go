@@ -24,8 +24,9 @@ func (v *View) MayHaveLostCommit(call service.Call, id api.TransactionID) bool {
 	return (isLoggedCommit || request.FirstCopyAgeMs != 0) && v.mayPrecedeLoss(id, state.Partition)
 }
 
-// isPreparedBeforeLoss approximates invariant 3 of loss_counts.go until format version 4 is active. It misses
-// a loss if the clocks are ahead by more than its outage lasted.
-func (v *View) isPreparedBeforeLoss(status *api.Status) bool {
-	return status.PrepareTimestamp < v.leader.Partition.State.LostBefore
+// mayBePreparedBeforeLoss enforces invariant 3 of loss_counts.go for the query of an earlier node, which has no count.
+// Its timestamp may be from a fast clock, so only the tag can prove that the transaction follows the loss.
+func (v *View) mayBePreparedBeforeLoss(status *api.Status) bool {
+	state := v.leader.Partition.State
+	return status.PrepareTimestamp < state.LostBefore || state.LostBefore != 0 && v.mayPrecedeLoss(api.TransactionID(status.TransactionId), state.Partition)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/handoffdb/handoffdb/api"
-	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/txn/service"
 )
 
@@ -69,7 +68,7 @@ func (v *View) MayHaveLostRecord(status *api.Status) bool {
 	case status.LossCount != nil:
 		return v.isLossCountStale(*status.LossCount)
 	case status.Prepared:
-		return v.isPreparedBeforeLoss(status)
+		return v.mayBePreparedBeforeLoss(status)
 	}
 	return v.lacksUnsafeRecoveryTag(api.TransactionID(status.TransactionId))
 }
@@ -77,7 +76,7 @@ func (v *View) MayHaveLostRecord(status *api.Status) bool {
 // hasOtherLossCounts enforces invariant 4 for prepared transaction id.
 func (v *View) hasOtherLossCounts(id api.TransactionID, commit *api.Commit) bool {
 	record := v.leader.Partition.Prepared.Get(id).Record
-	if len(record.LossCounts)+len(commit.LossCounts) == 0 || !commit.Header.HasLossCounts || !v.cluster.IsActive(format.LossCounts) {
+	if len(record.LossCounts)+len(commit.LossCounts) == 0 || !commit.Header.HasLossCounts {
 		return false
 	}
 	for index, partitionID := range record.Participants {
@@ -91,20 +90,15 @@ func (v *View) hasOtherLossCounts(id api.TransactionID, commit *api.Commit) bool
 // ListLoggedLossCounts returns the counts for the prepare record of commit. Those of the directory
 // replace the missing ones of an earlier client, whose commit has passed the checks of earlier_clients.go.
 func (v *View) ListLoggedLossCounts(commit *api.Commit) []uint64 {
-	counts := commit.LossCounts
-	if !commit.Header.HasLossCounts {
-		counts = api.CollectLossCounts(len(commit.Participants), func(index int) uint64 {
-			return v.leader.GetRoute(commit.Participants[index]).GetPartition().GetLossCount()
-		})
+	if commit.Header.HasLossCounts {
+		return commit.LossCounts
 	}
-	if len(counts) == 0 || !v.cluster.IsActive(format.LossCounts) {
-		return nil
-	}
-	return counts
+	return api.CollectLossCounts(len(commit.Participants), func(index int) uint64 {
+		return v.leader.GetRoute(commit.Participants[index]).GetPartition().GetLossCount()
+	})
 }
 
 // MayHaveLostOutcome reports whether the prepare record of id has survived a loss of this partition.
 func (v *View) MayHaveLostOutcome(id api.TransactionID) bool {
-	return v.PrecedesLoss(id) ||
-		v.cluster.IsActive(format.LossCounts) && v.isLossCountStale(api.FindLossCount(v.leader.Partition.Prepared.Get(id).Record, v.leader.PartitionID))
+	return v.PrecedesLoss(id) || v.isLossCountStale(api.FindLossCount(v.leader.Partition.Prepared.Get(id).Record, v.leader.PartitionID))
 }

@@ -9,13 +9,12 @@ import (
 
 // View answers for the applied state of one leader. It changes nothing.
 type View struct {
-	leader  *service.Leadership
-	cluster service.ClusterView
+	leader *service.Leadership
 }
 
 // NewView returns the View of leader.
-func NewView(leader *service.Leadership, cluster service.ClusterView) *View {
-	return &View{leader, cluster}
+func NewView(leader *service.Leadership) *View {
+	return &View{leader}
 }
 
 // GetRecordedOutcome returns the answer for a transaction without a context, or nil if

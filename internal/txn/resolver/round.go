@@ -162,11 +162,8 @@ func (s *Service) queryStatus(r *Record, round *queryRound, partitionID uint64) 
 	}
 	request := &api.Request{Body: &api.Request_Status{Status: &api.Status{
 		TransactionId: r.ID[:], Settle: round.isForcing, Conflict: round.isConflict, Prepared: true, PrepareTimestamp: round.prepareTimestamp,
-		ContextLost: slices.ContainsFunc(round.observers, IsLostContextQuery),
+		ContextLost: slices.ContainsFunc(round.observers, IsLostContextQuery), LossCount: new(round.lossCountsByID[partitionID]),
 	}}}
-	if s.cluster.IsActive(format.LossCounts) {
-		request.GetStatus().LossCount = new(round.lossCountsByID[partitionID])
-	}
 	if status := request.GetStatus(); s.cluster.IsActive(format.SessionLeases) {
 		status.SessionId, status.SessionNumber, status.SubscriberPartitionId = round.leaseKey.SessionID, round.leaseKey.Number, s.leader.PartitionID
 	}

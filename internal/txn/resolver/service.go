@@ -96,7 +96,7 @@ type Service struct {
 
 // NewService returns the Service of leader, whose owner must call SweepPrepared in each sweep.
 func NewService(leader *service.Leadership, peers service.PartitionCaller, cluster service.ClusterView, transactions Transactions, limits *Limits) *Service {
-	return &Service{leader: leader, peers: peers, cluster: cluster, records: records.NewView(leader, cluster), transactions: transactions, limits: limits}
+	return &Service{leader: leader, peers: peers, cluster: cluster, records: records.NewView(leader), transactions: transactions, limits: limits}
 }
 
 // ContinueAfterPrepare uses the vote or the report of an abort that has arrived before the
