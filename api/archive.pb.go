@@ -796,7 +796,10 @@ type BackupTask struct {
 	IsCanceled bool `protobuf:"varint,3,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
 	// For a log task: the highest progress of any shard. Its partitions advance their clocks to it, since
 	// a restore ends at the lowest progress.
-	MaxTimestamp  int64 `protobuf:"varint,4,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	MaxTimestamp int64 `protobuf:"varint,4,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	// With the ID of all range copies: selects those with one of these RangeCopy.run_id. If it is empty, or on a
+	// node of format version 4, all are selected.
+	RunIds        []uint64 `protobuf:"fixed64,5,rep,packed,name=run_ids,json=runIds,proto3" json:"run_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +860,13 @@ func (x *BackupTask) GetMaxTimestamp() int64 {
 		return x.MaxTimestamp
 	}
 	return 0
+}
+
+func (x *BackupTask) GetRunIds() []uint64 {
+	if x != nil {
+		return x.RunIds
+	}
+	return nil
 }
 
 type BackupTaskSpec struct {
@@ -1871,14 +1881,15 @@ const file_archive_proto_rawDesc = "" +
 	"\tlog_error\x18\x04 \x01(\tR\blogError\x12\x1d\n" +
 	"\n" +
 	"base_error\x18\x05 \x01(\tR\tbaseError\x12,\n" +
-	"\x12copied_piece_count\x18\x06 \x01(\x04R\x10copiedPieceCount\"\x91\x01\n" +
+	"\x12copied_piece_count\x18\x06 \x01(\x04R\x10copiedPieceCount\"\xaa\x01\n" +
 	"\n" +
 	"BackupTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x04spec\x18\x02 \x01(\v2\x19.handoffdb.BackupTaskSpecR\x04spec\x12\x1f\n" +
 	"\vis_canceled\x18\x03 \x01(\bR\n" +
 	"isCanceled\x12#\n" +
-	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\"\xae\x04\n" +
+	"\rmax_timestamp\x18\x04 \x01(\x03R\fmaxTimestamp\x12\x17\n" +
+	"\arun_ids\x18\x05 \x03(\x06R\x06runIds\"\xae\x04\n" +
 	"\x0eBackupTaskSpec\x126\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.handoffdb.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x05probe\x18\x02 \x01(\bH\x00R\x05probe\x12-\n" +

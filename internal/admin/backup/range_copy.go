@@ -69,7 +69,7 @@ func executeRun(ctx context.Context, connections Connections, opened source, end
 func stopEarlierCopies(ctx context.Context, connections Connections, endedRuns []*api.RangeCopyRun) error {
 	nodeIDs, err := tasks.ListNodeIDs(ctx, connections.Cluster.GetRouter())
 	if err == nil {
-		err = tasks.NewDispatcher(connections.Cluster, admin.NodeTimeout).CancelRangeCopies(ctx, nodeIDs)
+		err = tasks.NewDispatcher(connections.Cluster, admin.NodeTimeout).CancelRangeCopies(ctx, nodeIDs, endedRuns)
 	}
 	for index := 0; index < len(endedRuns) && err == nil; index++ {
 		err = connections.removeRun(ctx, endedRuns[index])

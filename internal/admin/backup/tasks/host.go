@@ -53,8 +53,10 @@ type Host struct {
 }
 
 type task struct {
-	state       *api.BackupTaskState
-	stepCount   atomic.Uint64
+	state     *api.BackupTaskState
+	stepCount atomic.Uint64
+	// runID is that of a range copy.
+	runID       uint64
 	cancel      context.CancelFunc
 	idleTimer   *time.Timer
 	idleTimeout time.Duration
@@ -73,7 +75,7 @@ func (h *Host) executeRequest(request *api.BackupTask) *api.BackupTaskState {
 	current := h.tasksByID[request.GetId()]
 	switch {
 	case request.GetId() == rangeCopiesID:
-		return h.handleRangeCopies(request.IsCanceled)
+		return h.handleRangeCopies(request)
 	case current != nil && request.IsCanceled:
 		h.removeTask(request.Id, current)
 	case current != nil:
@@ -110,7 +112,7 @@ func (h *Host) startTask(id string, spec *api.BackupTaskSpec) *task {
 	}
 	h.tasksByID[id] = started
 	if step := spec.GetRestore().GetStep(); step.GetRangeCopy() != nil && step.Action == api.RestoreAction_RESTORE_ACTION_WRITE {
-		h.rangeCopies[started] = id
+		h.rangeCopies[started], started.runID = id, step.RangeCopy.RunId
 	}
 	report := func(update func(*api.BackupTaskState)) {
 		h.mutex.Lock()
