@@ -215,7 +215,10 @@ func (m *Manager) reportAbort(c *transaction) {
 	if commit := c.call.GetRequest().GetCommit(); commit != nil && !commit.ReadOnly {
 		m.logOutcome(c, outcome)
 	} else {
-		c.deadline = min(c.deadline, m.Loop.Now()+api.IdleTimeout)
+		// The caller of a detached statement may miss this answer, and resend it until the transaction's timeout.
+		if isDetached := c.sequence>>api.StatementNumberShift != 0; !isDetached {
+			c.deadline = min(c.deadline, m.Loop.Now()+api.IdleTimeout)
+		}
 		m.respond(c, &api.Response{Outcome: outcome})
 	}
 }

@@ -20,7 +20,7 @@ const (
 	// stateOpen accepts statements.
 	stateOpen state = iota
 	// stateAborted has no locks and no log entry, and keeps the cause for the client: until
-	// the transaction's timeout, or api.IdleTimeout after the client has been told.
+	// the transaction's timeout, or api.IdleTimeout after a Go client has been told.
 	stateAborted
 	// stateCommitting has proposed its commit or prepare record.
 	stateCommitting
