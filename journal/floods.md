@@ -23,4 +23,4 @@ Missing limits were found one request type at a time. The fuzzers send every typ
 - An administrator's requests have parameters that change nothing, so most are refused by their handler. A restore's reads have no reservation, but need a fence that would stop the other client.
 - `SyncFeeds` sends one feed. With the whole catalog, its flood wrote hundreds of megabytes on each node.
 - The pins use 256 IDs. With 1,024, any role reaches the documented limit of open snapshots, and other clients' scans of that partition are refused.
-- 2,560 concurrent gateway reads of a 1 MiB row got no answer in 5 s, and 1,366 in 15 s, while half of their connections read nothing. Payments were not delayed. The cause was not traced.
+- 2,560 concurrent gateway reads of a 1 MiB row got no answer in 5 s, and 1,366 in 15 s, while half of their connections read nothing. Payments were not delayed. [The cause](bugs/repeated-gateway-reads-wait-behind-first-ones.md) is known, and not fixed.
