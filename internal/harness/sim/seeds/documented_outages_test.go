@@ -20,17 +20,17 @@ const rejoinDuration = 500 * time.Millisecond
 // documentedOutage is a case in which a running majority waits. journal/fault-sequences.md has the reasons.
 type documentedOutage struct {
 	name string
-	// quotation is from docs/failures.md.
+	// quotation is from the table of outages in docs/failures.md.
 	quotation string
 	isMatch   func(*faultSequence, *replicaStates) bool
 }
 
 var documentedOutages = []documentedOutage{
-	{"demoted", "loses the majority of its remaining voters before the demoted replicas return", (*faultSequence).hasLostVotersBeforePromotion},
-	{"restart", "If it restarts within about 5 seconds of another voter's failure", (*faultSequence).hasRestartedBeforeDemotion},
-	{"undemoted", "after a failure that has left no majority to demote the failed voter", (*faultSequence).hasFailedWithoutMajority},
-	{"changed", "A split or a move ends this for its partition", (*faultSequence).hasChangedAfterReceipt},
-	{"receipt", "a restart of another voter needs the metadata partition", (*faultSequence).lacksMetadataForReceipt},
+	{"demoted", "The partition loses the majority of its voters before a returning or added replica votes", (*faultSequence).hasLostVotersBeforePromotion},
+	{"restart", "A replica restarts within about 5 seconds of another voter's failure", (*faultSequence).hasRestartedBeforeDemotion},
+	{"undemoted", "A replica restarts after a failure that has left no majority to demote the failed voter", (*faultSequence).hasFailedWithoutMajority},
+	{"changed", "A replica restarts beside a stopped voter during a move or a change of the replica count", (*faultSequence).hasChangedAfterReceipt},
+	{"receipt", "A restart needs a stop receipt while the metadata partition is unavailable", (*faultSequence).lacksMetadataForReceipt},
 }
 
 func TestManualNamesDocumentedOutages(t *testing.T) {
@@ -149,17 +149,30 @@ func (s *faultSequence) hasFailedWithoutMajority(state *replicaStates) bool {
 	})
 }
 
-// isCoveredByReceipts reports whether the sequence is one crash and one stop of a node or zone, with three replicas and no change.
-func (s *faultSequence) isCoveredByReceipts() bool {
-	var stopCount, crashCount int
-	for _, record := range s.records {
-		if record.event.isStop() {
-			stopCount++
-		} else if record.event != eventReturn {
-			crashCount += len(record.nodeIDs)
-		}
+// findStopAndCrash returns the records of a sequence that has one stop of a node or zone, one other failure and no change.
+func (s *faultSequence) findStopAndCrash() (stop, crash sequenceRecord, isFound bool) {
+	failures := slices.DeleteFunc(slices.Clone(s.records), func(record sequenceRecord) bool { return record.event == eventReturn })
+	if len(failures) != 2 || failures[0].event.isStop() == failures[1].event.isStop() || s.hasControllers || len(s.destinationIDs) > 0 {
+		return stop, crash, false
 	}
-	return stopCount == 1 && crashCount == 1 && s.ReplicaCount == api.ReplicaCount && !s.hasControllers && len(s.destinationIDs) == 0
+	if failures[0].event.isStop() {
+		return failures[0], failures[1], true
+	}
+	return failures[1], failures[0], true
+}
+
+// isCoveredByReceipts reports whether the stop of a node or zone with three replicas must have stored receipts.
+func (s *faultSequence) isCoveredByReceipts() bool {
+	stop, crash, isFound := s.findStopAndCrash()
+	return isFound && s.ReplicaCount == api.ReplicaCount && (len(crash.nodeIDs) == 1 || stop.endTime <= crash.startTime)
+}
+
+// isCoveredByZoneUpgrade reports whether docs/regions.md excludes any outage of partition: one node has crashed
+// beside a stop, and the stopped nodes are back, or hold only one of five replicas.
+func (s *faultSequence) isCoveredByZoneUpgrade(partition *api.Descriptor) bool {
+	stop, crash, isFound := s.findStopAndCrash()
+	stoppedCount := partition.CountReplicas(func(id uint64) bool { return slices.Contains(stop.nodeIDs, id) })
+	return isFound && len(crash.nodeIDs) == 1 && (len(s.listAbsentNodes(stop.nodeIDs)) == 0 || s.ReplicaCount == api.MaxVoterCount && stoppedCount <= 1)
 }
 
 // lacksMetadataForReceipt reports whether a recovery waits for a voter that a receipt could replace, while the metadata partition is unavailable.

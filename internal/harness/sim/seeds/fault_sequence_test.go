@@ -261,6 +261,7 @@ func (s *faultSequence) checkPartition(state *replicaStates, writeErr error) {
 	case len(s.records) <= 1:
 		s.Require(false, "%s has not tolerated one event: %w", description, writeErr)
 	case hasMajority(start) && hasMajority(end):
+		s.Require(!s.isCoveredByZoneUpgrade(state.newest), "%s has not tolerated one crash beside a stop: %w", description, writeErr)
 		index := slices.IndexFunc(documentedOutages, func(outage documentedOutage) bool { return outage.isMatch(s, state) })
 		s.Require(index >= 0, "%s does not serve, although a majority runs: %w", description, writeErr)
 		s.Counters["documented_outage_"+documentedOutages[index].name]++
