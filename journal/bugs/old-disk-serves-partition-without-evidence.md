@@ -19,11 +19,17 @@ A first version let the marked replica continue after its timeout although the v
 
 **Cost.** Beside an empty disk, a rollback now stops all partitions of those two nodes, also idle ones that have lost nothing, since nothing can prove that. A recovery beside a marked voter waits up to 5 s for a healthy node that does not answer, and a marked replica up to 10 s for a recovering voter. In the simulator, the first commits after a restart with one intact, empty or old disk come within 3 ms of their former time (means of 20 seeds, with one to three nodes restarting). An empty replica beside one restarted voter is healthy after 521 ms instead of 430.
 
-**Still open.** Another partition's evidence does not count, or may come too late:
+**Still open.** In each remaining case, a harmless history gives every partition the same evidence. A rule that stops the old rows would report a loss in that history too, which only `partition recover --accept-loss` ends.
 
-- if it has a later recovery count than the disk;
-- if its node is unreachable until the recovery has ended, or the timeouts pass;
-- for a child that the old disk lacks, if its parent has recovered before the evidence arrived.
+| The evidence | The harmless history | Attempt |
+|---|---|---|
+| Is in a partition that the old disk lacks, after a move or a split | The original is put back after that partition has come to its replacement disk | [A patch](../drafts/missing-replica-proves-rollback.patch) lets a missing replica prove the rollback. It fixes `TestKnownIssueOldDiskServesBesideEvidenceOfMovedPartition`, and fails `TestOriginalDiskIsIntactAfterMoveToItsReplacement`. No replica of that original is refuted, so a veto by the other replicas cannot separate the two |
+| Has a later recovery count than the disk | The original is put back after that partition has recovered on the replacement | The first option above |
+| Is against a disk with a dropped tail, beside another such disk. Beside a marked one, the dropped tail blocks the partition anyway | Both disks have damaged their last write, which needs no operator | Counting it passes the seeds of dropped tails, but would break that promise for the nodes' other partitions. Not landed |
+| Is on an unreachable node, or comes after the timeouts | A restart beside a dead node that has no replica of the partition | None. Waiting for it would let any dead node stop a restarted majority |
+
+The first two cases are undecidable only with what the nodes store today. A random ID per disk in each peer's progress entry, renewed when the disk is found old, would separate an empty or detected replacement from a rollback. It was not built.
+It adds to every log record, and works only once all nodes have a new format. A node learns of a missing replica by gossip, so every restart of several voters would also have to wait a second for that.
 
 **Tests.** `TestEvidenceOfOnePartitionMarksAllReplicasOfOldDisk`, `TestRecoveryBesideRunningVoterAwaitsEvidenceOfOtherPartition` and `TestOldDiskSeeds`. `TestOriginalDiskIsIntactForPartitionThatNoOtherDiskHasServed` guards against the first option. `TestOmittedVoterReportsDivergenceAtFirstEntryOfTerm` needs an undetected rollback, so it now withholds the other partitions' evidence.
 

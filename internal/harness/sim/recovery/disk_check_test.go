@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -204,5 +205,34 @@ func TestIdlePartitionServesOnceBothOriginalDisksAreBack(t *testing.T) {
 		s.RequireValue(s.Store, sim.FirstKey, "replicated")
 		_, _, err := s.Store.Get(s.Control.NewTimeoutContext(4*sim.FailoverTimeout), sim.SecondKey)
 		s.RequireSuccess("get from the idle partition", err)
+	})
+}
+
+// Partition 1 moves to node 4 while that runs on an empty disk, so the original lacks it. Every node then has the
+// same evidence as in TestKnownIssueOldDiskServesBesideEvidenceOfMovedPartition, but partition 2 has lost nothing.
+func TestOriginalDiskIsIntactAfterMoveToItsReplacement(t *testing.T) {
+	t.Parallel()
+	config := newOldDiskConfig()
+	config.NodeCount = 4
+	sim.RunScript(t, config, func(s *sim.Script) {
+		if partition := s.LocatePartition(2).Partition; partition.HasReplica(2) {
+			index := slices.IndexFunc(s.Machines, func(m *sim.Machine) bool { return !partition.HasVoter(m.ID) })
+			s.CompleteMove(2, 2, s.Machines[index].ID)
+		}
+		s.PutValue(sim.SecondKey, "acknowledged")
+		s.SleepFor(2 * time.Second)
+		original := s.WipeDisks(3, 4)[1]
+		s.RequireLossReported(sim.SecondKey)
+		s.CompleteMove(1, 2, 4)
+		s.PutValue(sim.FirstKey, "replicated")
+		s.SleepFor(2 * time.Second)
+		s.GetMachine(1).CrashProcess(sim.CrashPowerLoss)
+		s.GetMachine(4).CrashProcess(sim.CrashPowerLoss)
+		third := s.WipeDisks(3)[0]
+		s.GetMachine(4).RestartFrom(original)
+		s.GetMachine(1).StartProcess()
+		s.RequireLossReported(sim.FirstKey)
+		s.RequireValue(s.Store, sim.SecondKey, "acknowledged")
+		s.GetMachine(3).RestartFrom(third)
 	})
 }
