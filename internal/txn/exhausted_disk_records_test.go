@@ -111,3 +111,20 @@ func TestKnownIssueRefusalsAreStoredWithoutBoundBeforeFormatVersion5(t *testing.
 	f.runRefusals(20*time.Second, runRefusedCommit)
 	require.Equal(t, 20*refusalsPerSecond, f.countStoredOutcomes())
 }
+
+// Expected to fail: a transaction that a failover has lost must be rebuilt, whatever others were refused since it began.
+func TestKnownIssueAbortFenceRefusesRebuild(t *testing.T) {
+	rebuildAfter := func(runTransaction func(*fixture)) api.TransactionState {
+		f := newExhaustedFixture(t)
+		open := f.begin()
+		open.header.TimeoutMs = api.ConvertToMilliseconds(time.Minute)
+		open.readKey("d")
+		f.runRefusals(20*time.Second, runTransaction)
+		// The next leader has space.
+		f.startTerm()
+		open.header.Epoch, open.header.Rebuild = 0, true
+		return open.commit(newPut("d", "1")).Response.GetOutcome().GetState()
+	}
+	require.Equal(t, committed, rebuildAfter(func(*fixture) {}))
+	require.Equal(t, aborted, rebuildAfter(runRefusedCommit), "expected the known issue; once it is fixed, require the commit, and remove it from README.md")
+}

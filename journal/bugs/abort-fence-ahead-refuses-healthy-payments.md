@@ -5,5 +5,5 @@
 - **Cause:** only the abort of a statement or commit told a client of the fence. Such a payment first sends a status query, and a command makes one attempt.
 - **Fix:** every abort, and the routes that a client gets when it connects, carry the highest fence of the node's replicas.
 - **Limit:** a client that connects only to nodes without such a replica learns it from its first abort.
-- **Also documented:** the fence refuses a rebuild. It must, since the record of an idle expiry may be among those that it has replaced.
+- **Also documented:** the fence refuses a rebuild. It must, since the record of an idle expiry may be among those that it has replaced. `TestKnownIssueAbortFenceRefusesRebuild` shows it.
 - **Test:** `TestClientBehindAbortFenceCommitsAfterShortage` fails without the fix.
