@@ -38,14 +38,17 @@ func (r *replica) startFollowerRead(c *call) {
 
 // respondToFollowerRead discards a result for which the client has no room, and later reads the cached rows again.
 func (r *replica) respondToFollowerRead(c *call, result *api.ReadResult) {
+	byteCount := result.SizeVT()
 	retry := func() {
-		if read := c.request.GetRead(); r.canServeFollowerRead(c.request) {
-			r.respondToFollowerRead(c, r.state.Rows.Read(storage.View{Timestamp: read.Timestamp}, read, r.worker.resources.Settings.StepBytes))
-		} else {
+		if !r.canServeFollowerRead(c.request) {
 			r.worker.redirect(c, r.getRoute())
+		} else if repeated := service.RepeatSnapshotRead(c, byteCount, &r.state.Rows, c.request.GetRead().Timestamp, r.worker.resources.Settings.StepBytes); repeated != nil {
+			r.respondToFollowerRead(c, repeated)
+		} else {
+			r.startFollowerRead(c)
 		}
 	}
-	if !service.IsLargeResult(result) || c.ReserveResult(result.SizeVT(), retry) {
+	if !service.IsLargeResult(result) || c.ReserveResult(byteCount, retry) {
 		r.worker.metrics.Increment(metrics.SnapshotReads)
 		c.Respond(&api.Response{Result: result})
 	}

@@ -30,6 +30,8 @@ func (c *call) ReserveResult(byteCount int, retry func()) (isGranted bool) {
 		// A new manager has taken over the call, which keeps its turn.
 		q.retry = retry
 		return false
+	case q.reservedBytes >= byteCount:
+		return true
 	}
 	q.release()
 	if client.ReserveResponse(byteCount, c.GetRequest().SizeVT(), func() { c.worker.postBulk(func() { c.retryWithGrant(byteCount) }) }) {

@@ -19,6 +19,14 @@ type History struct {
 	clock *Clock
 	// pinDeadlines are on this process's monotonic clock. A restart only postpones them.
 	pinDeadlines map[uint64]time.Duration
+	// limit is nil outside Rows.ReadWithinLimit.
+	limit *undoLimit
+}
+
+// undoLimit ends the walks of undo records at a value of Store.readBytes. Their results are then wrong.
+type undoLimit struct {
+	maxReadBytes int
+	isExceeded   bool
 }
 
 // KeepsUndoRecords reports whether a write saves the row that it replaces. For a named snapshot that begins once the
@@ -87,6 +95,7 @@ type undoCursor struct {
 	end       []byte
 	iterator  engine.Iterator
 	hasRecord bool
+	limit     *undoLimit
 }
 
 // seek moves to the first record at or after key. A hot row has very many records,
@@ -111,6 +120,10 @@ func (c *undoCursor) readValue(prefix []byte, timestamp int64) (value *api.Value
 			c.seek(makePrefixSpan(prefix).End)
 			break
 		}
+		if c.store.readBytes += undoRecordBytes; c.limit != nil && c.store.readBytes > c.limit.maxReadBytes {
+			c.limit.isExceeded, c.hasRecord = true, false
+			break
+		}
 		record := api.MustUnmarshal(c.iterator.Value(), &logpb.UndoRecord{})
 		if value == nil && record.Timestamp > timestamp {
 			value = record.Previous
@@ -126,7 +139,7 @@ func (c *undoCursor) readValue(prefix []byte, timestamp int64) (value *api.Value
 // value as of timestamp if it was written later.
 func (h *History) newUndoSource(start, end []byte, timestamp int64) *source {
 	span := h.makeUndoSpan(start, end)
-	cursor := &undoCursor{store: h.store, end: span.End, iterator: h.store.newIterator(span)}
+	cursor := &undoCursor{store: h.store, end: span.End, iterator: h.store.newIterator(span), limit: h.limit}
 	cursor.hasRecord = cursor.iterator.Next()
 	result := &source{close: func() { cursor.iterator.Close() }}
 	result.advance = func() bool {

@@ -62,7 +62,7 @@ func (s *Store) newPartition(state *logpb.PartitionState, now time.Duration) *Pa
 	}
 	p.Changes = changelog.New(state, changeBuffer{s}, &s.changeArena, keys.makeKey(kindChangeBlock, nil))
 	p.Clock = Clock{state, &p.Prepared}
-	p.History = History{keys, state, &p.Clock, make(map[uint64]time.Duration)}
+	p.History = History{keys, state, &p.Clock, make(map[uint64]time.Duration), nil}
 	p.Rows = Rows{keySpace: keys, intents: &p.Intents, history: &p.History}
 	for _, pin := range state.Pins {
 		p.History.pinDeadlines[pin.Pin.SnapshotId] = now + getLoggedRemainder(pin)

@@ -250,6 +250,18 @@ func (r *Rows) Read(view View, read *api.Read, stepBytes int) *api.ReadResult {
 	return result
 }
 
+// ReadWithinLimit is Read, but returns nil once the undo records have taken the meter beyond maxBytes.
+// Read itself cannot end among the records of one key.
+func (r *Rows) ReadWithinLimit(view View, read *api.Read, stepBytes, maxBytes int) *api.ReadResult {
+	limit := &undoLimit{maxReadBytes: r.store.readBytes + maxBytes}
+	r.history.limit = limit
+	result := r.Read(view, read, stepBytes)
+	if r.history.limit = nil; limit.isExceeded {
+		return nil
+	}
+	return result
+}
+
 // ReadValues reads keys until the response is full or stepBytes of rows are read.
 func ReadValues[T any](rows *Rows, stepBytes int, keys []T, read func(T) *api.Value) []*api.Value {
 	values, meter := make([]*api.Value, 0, len(keys)), rows.StartMeter()

@@ -16,6 +16,8 @@ const (
 	// pointReadBytes is charged per point read, which takes about as long as copying
 	// that many bytes from the engine.
 	pointReadBytes = 512
+	// undoRecordBytes is charged likewise per decoded undo record, of which a key can have very many.
+	undoRecordBytes = 128
 	// maxVisitedBytes ends a scan or a purge plan that reads much and yields little.
 	maxVisitedBytes = 4 << 20
 	// byteDuration converts the duration of a slow read to bytes, so that 4 MiB take about

@@ -15,7 +15,7 @@ Two more costs grew with the number of waiters:
 
 **Check.** With a CPU model, the simulator fails any callback above 50 ms. No existing scenario reached that.
 
-**Partly refuted.** A snapshot read that walks all undo records of a key runs in the background, in `startSnapshotRead`. It runs on the loop only when it is repeated after a wait for result memory, which is still unbounded.
+**Partly refuted.** A snapshot read that walks all undo records of a key runs in the background, in `startSnapshotRead`. It runs on the loop only when it is [repeated after a wait for result memory](repeated-snapshot-read-walks-undo-records.md).
 
 **Cost.** One clock read for each further request that a callback resumes.
 

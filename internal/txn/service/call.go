@@ -5,6 +5,7 @@ import (
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/base/env"
+	"github.com/handoffdb/handoffdb/internal/storage"
 )
 
 // Call is a client's request that awaits its response.
@@ -35,6 +36,17 @@ type Call interface {
 // retry is a method expression of receiver, so that a small result allocates no closure.
 func ReserveResult[T any](leader *Leadership, call Call, result *api.ReadResult, receiver T, retry func(T, Call)) bool {
 	return !IsLargeResult(result) || call.ReserveResult(result.SizeVT(), leader.SkipIfFrozen(func() { retry(receiver, call) }))
+}
+
+// RepeatSnapshotRead runs in the retry of ReserveResult, and reads the cached rows again on the loop, so that no
+// shared memory waits behind other reads. If that takes over two steps, it returns nil and keeps the
+// grant of reservedBytes, and the caller reads in the background.
+func RepeatSnapshotRead(call Call, reservedBytes int, rows *storage.Rows, timestamp int64, stepBytes int) *api.ReadResult {
+	result := rows.ReadWithinLimit(storage.View{Timestamp: timestamp}, call.GetRequest().GetRead(), stepBytes, 2*stepBytes)
+	if result == nil {
+		call.ReserveResult(reservedBytes, nil)
+	}
+	return result
 }
 
 // IsLargeResult reports whether result counts against the memory of its client.

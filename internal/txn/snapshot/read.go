@@ -13,9 +13,9 @@ import (
 
 // readSnapshot needs no confirmation of leadership: once the clock has reached
 // the timestamp and no earlier prepare of these keys is pending, those versions never change.
-// isRepeated is set if the rows were just read, and memory for them is now reserved.
-func (s *Service) readSnapshot(call service.Call, read *api.Read, isRepeated bool) {
-	retry := s.leader.SkipIfFrozen(func() { s.readSnapshot(call, read, false) })
+// reservedBytes is 0 unless the rows were just read, and that much memory for them is now granted.
+func (s *Service) readSnapshot(call service.Call, read *api.Read, reservedBytes int) {
+	retry := s.leader.SkipIfFrozen(func() { s.readSnapshot(call, read, 0) })
 	pin, timestamp := s.leader.Partition.History.GetPin(read.SnapshotId), max(read.Timestamp, 1)
 	switch {
 	case !s.isPinned(read):
@@ -33,8 +33,12 @@ func (s *Service) readSnapshot(call service.Call, read *api.Read, isRepeated boo
 		// An empty read only advances the clock, so it waits for no prepared transaction.
 		call.Respond(&api.Response{Result: &api.ReadResult{}})
 	case s.waitForWriters(call, storage.NewReadScope(read, timestamp), retry):
-	case isRepeated:
-		s.respondToSnapshotRead(call, s.leader.Partition.Rows.Read(storage.View{Timestamp: timestamp}, read, s.leader.Settings.StepBytes))
+	case reservedBytes > 0:
+		if result := service.RepeatSnapshotRead(call, reservedBytes, &s.leader.Partition.Rows, timestamp, s.leader.Settings.StepBytes); result != nil {
+			s.respondToSnapshotRead(call, result)
+			return
+		}
+		fallthrough
 	default:
 		s.startSnapshotRead(call, read, storage.View{Timestamp: timestamp})
 	}
@@ -55,7 +59,7 @@ func (s *Service) isPinned(read *api.Read) bool {
 func (s *Service) startSnapshotRead(call service.Call, request *api.Read, view storage.View) {
 	s.leader.ReadInBackground(call, func() (func() int, func()) {
 		if !s.isPinned(request) {
-			return func() int { return 0 }, func() { s.readSnapshot(call, request, false) }
+			return func() int { return 0 }, func() { s.readSnapshot(call, request, 0) }
 		}
 		detached, release := s.leader.Partition.Rows.Detach()
 		var result *api.ReadResult
@@ -68,15 +72,16 @@ func (s *Service) startSnapshotRead(call service.Call, request *api.Read, view s
 }
 
 func (s *Service) respondToSnapshotRead(call service.Call, result *api.ReadResult) {
-	if service.ReserveResult(s.leader, call, result, s, (*Service).retrySnapshotRead) {
+	byteCount := result.SizeVT()
+	if !service.IsLargeResult(result) || call.ReserveResult(byteCount, s.leader.SkipIfFrozen(func() { s.retrySnapshotRead(call, byteCount) })) {
 		s.leader.Metrics.Increment(metrics.SnapshotReads)
 		call.Respond(&api.Response{Result: result})
 	}
 }
 
-func (s *Service) retrySnapshotRead(call service.Call) {
+func (s *Service) retrySnapshotRead(call service.Call, reservedBytes int) {
 	if !s.RestoreLock.RejectIfLocked(call) {
-		s.readSnapshot(call, call.GetRequest().GetRead(), true)
+		s.readSnapshot(call, call.GetRequest().GetRead(), reservedBytes)
 	}
 }
 

@@ -85,7 +85,7 @@ func (s *Service) HandleCall(call service.Call) {
 		s.handleSyncSnapshots(call, body.SyncSnapshots)
 	case *api.Request_Read:
 		if !s.leader.RejectIfSplit(call) && !s.RestoreLock.RejectIfLocked(call) {
-			s.readSnapshot(call, body.Read, false)
+			s.readSnapshot(call, body.Read, 0)
 		}
 	default:
 		service.RejectUnhandled(call)
