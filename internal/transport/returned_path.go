@@ -38,6 +38,14 @@ func (c *Conn) WaitForPath(ctx context.Context) (hasReturned bool) {
 	return probe != nil && c.IsBackingOff()
 }
 
+// Reset closes c and discards its unacknowledged data, which the kernel would otherwise deliver seconds late.
+func (c *Conn) Reset() {
+	if tcp, isTCP := c.socket.Conn.(*net.TCPConn); isTCP {
+		_ = tcp.SetLinger(0) // It fails once c is closed.
+	}
+	c.Abort()
+}
+
 // probePath returns a connection to address, or nil once isNeeded fails or ctx has ended.
 func probePath(ctx context.Context, address string, isNeeded func() bool) net.Conn {
 	for nextTime := time.Now(); wait.SleepUntil(ctx, nextTime) == nil && isNeeded(); {

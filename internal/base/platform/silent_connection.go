@@ -98,7 +98,7 @@ func (c *connection) replaceAfterCut(ctx context.Context, conn *transport.Conn) 
 	defer c.isTestingPath.Store(false)
 	if conn.WaitForPath(ctx) {
 		c.fail(fmt.Errorf("connection to %s: replaced after a cut of its link", c.address))
-		conn.Close()
+		conn.Reset()
 	}
 }
 
