@@ -38,3 +38,9 @@ writes therefore still delays payments by about 0.18 s.
 
 Staging such a commit as intents would let payments on its partition pass it, which steps of one entry do not. It was designed, and not built. It needs
 intents that are `Add`s, which every read and a new leader's reservations must sum, and a new format. The release of the locks would still be one callback.
+
+**Not done: the path of large transactions.** Spilling a commit above some size needs no format, but fails for these reasons, from reading the code:
+
+- An intent is a put, so each `Add` would need its key's exclusive lock. A payroll would then stop the payments of its accounts for its whole duration, and a feed would lose the deltas.
+- A switch between two spills makes the successor execute the commit from its beginning. It would read its own intents, and so add twice or fail its own `Insert`.
+- Proposing all spills with the commit, as `planCommitWrites` does, avoids that, but only for puts and deletes. The locks are still released in one callback.

@@ -8,4 +8,6 @@
 - **Rejected:** storing every closed ID would turn the list over within milliseconds under many scans. A list in the leader's memory ends with a switch.
 - **Cost:** one more round trip for a switch or move with a stale route. Up to 1 KiB in the state of a partition with snapshots of a gateway.
 - **Not covered:** released commands and clients send no fence. A pin that is delayed past 128 fenced snapshots of its partition still takes effect. A request that had no effect, because it was refused or had not arrived, can still have one in the same term or generation.
+- **Why the nodes cannot fence a released switch or move:** its request names only the goal. After the operator has undone it, a delayed copy has the same content as a new command with that goal, which must succeed. The request ID does not help, since the delayed one can be the only copy on its connection: the command's resend took another.
+- **Why they cannot fence a released pin, or any before version 5:** it has a random ID and no time, and its `Unpin` does not say whether a copy is in transit. So a node would have to keep every closed ID without a bound, or refuse new snapshots. Version 4 also has no place for a fence that outlasts the leader. A bounded list fails [even with the client's help](gateway-closes-evict-pin-fences.md).
 - **Test:** `TestFencedCopySeeds`, with four planted bugs that take out the fences. It replaces two expected-failure tests, whose handwritten requests had no fence; it records those of the real client and command instead.

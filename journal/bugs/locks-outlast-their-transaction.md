@@ -15,3 +15,12 @@ A model tester then found that `Close` missed a release which a background round
 | Idle expiry during a switch | After an outage of 10 s that follows the seal, the next writer waits another 10 s. Without the switch it waits 5 ms | `TestKnownIssueOutageDuringSwitchDelaysIdleExpiry` |
 | 65,536 pending rollbacks | The client repeats the 65,536th, but not the next | `TestKnownIssueRollbackBeyondPendingLimitIsNotRepeated` |
 | A late first request | After one partition's refusal, the release on another has no fence. A statement that arrives 1 s after such a release blocks a writer for 9 to 11 s | `TestKnownIssueRefusedTransactionDoesNotFenceLateStatement` and `TestKnownIssueStatementAfterUnfencedReleaseLocksUntilExpiry` |
+
+**The last two, again.** Leases have since narrowed both. An ended transaction is not renewed, so it blocks a waiter for 1.5 s, which is within the promise (`TestStatementAfterUnfencedReleaseLocksForOneLease`). That leaves clients of format version 3, transactions without idle expiry, and renewals that merge their ranges beyond 1,024. A connection that is replaced after a cut is reset, so its kernel delivers no late statement. These fixes were designed, and not built:
+
+| Option | Why not |
+|---|---|
+| Fence every unanswered first statement | It logs an entry for most refusals of transactions on several partitions, in the overload that causes them |
+| Keep the statement's mailbox, and fence only if it stays unanswered | Exact, but in a long queue it fences them all as well. It does not help released clients |
+| Keep ended IDs in the leader for longer | That only moves the trigger |
+| Drop no release, and refuse new transactions at the limit | The limit is reached mainly while a partition's replicas are all silent. Its calls would then fail as overloaded, after 10 s of reruns |
