@@ -18,6 +18,9 @@ const (
 	pingTimeoutRoundTrips = 4
 	// pingsPerTimeout is the number of pings within the timeout.
 	pingsPerTimeout = 4
+	// slowRoundTripLifetime is how long a slow answer of any node extends the timeouts. In a client that is
+	// short of processor time, consecutive round trips differ a hundredfold.
+	slowRoundTripLifetime = 5 * time.Second
 	// cutRetention is how long a link is monitored after the last call that has waited for it.
 	cutRetention = 30 * time.Second
 )
@@ -41,9 +44,14 @@ type linkMonitor struct {
 
 	mutex    sync.Mutex
 	byNodeID map[uint64]*linkState
+	// slowRoundTrip is the longest of the recent probes and pings, until slowEndTime.
+	slowRoundTrip, slowEndTime time.Duration
 }
 
 type linkState struct {
+	nodeID uint64
+	// hasAnswered is set by an answer to any call of a partition that has reported the link.
+	hasAnswered      atomic.Bool
 	isRunning, isCut bool
 	// reportTime is that of the last report of a waiting call. None starts the task before nextCheckTime.
 	reportTime, nextCheckTime time.Duration
@@ -51,6 +59,25 @@ type linkState struct {
 	roundTrip time.Duration
 	// reporters holds the partitions whose calls are woken if the link is cut.
 	reporters []*partition
+}
+
+// recordAnswer is on the path of every call. l may be nil.
+func (l *linkState) recordAnswer(nodeID uint64) {
+	if l != nil && l.nodeID == nodeID && !l.hasAnswered.Load() {
+		l.hasAnswered.Store(true)
+	}
+}
+
+func (m *linkMonitor) recordRoundTripLocked(roundTrip, now time.Duration) {
+	if roundTrip >= m.slowRoundTrip || now >= m.slowEndTime {
+		m.slowRoundTrip, m.slowEndTime = roundTrip, now+roundTrip+slowRoundTripLifetime
+	}
+}
+
+func (m *linkMonitor) getPingTimeout(link *linkState) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return minPingTimeout + pingTimeoutRoundTrips*max(m.slowRoundTrip, link.roundTrip)
 }
 
 func (m *linkMonitor) isCut(nodeID uint64) bool {
@@ -87,12 +114,14 @@ func (r *Router) reportSilentLeader(p *partition, leaderID uint64, followerRound
 	defer r.links.mutex.Unlock()
 	link := r.links.byNodeID[leaderID]
 	if link == nil {
-		link = &linkState{}
+		link = &linkState{nodeID: leaderID}
 		r.links.byNodeID[leaderID] = link
 	}
+	r.links.recordRoundTripLocked(followerRoundTrip, now)
+	p.link.Store(link)
 	if link.reportTime = now; !link.isRunning && now >= link.nextCheckTime {
 		link.isRunning = true
-		r.platform.Go(func() { r.monitorLink(leaderID, link, followerRoundTrip) })
+		r.platform.Go(func() { r.monitorLink(link) })
 	}
 	if link.isRunning && !link.isCut && !slices.Contains(link.reporters, p) {
 		link.reporters = append(link.reporters, p)
@@ -101,38 +130,43 @@ func (r *Router) reportSilentLeader(p *partition, leaderID uint64, followerRound
 
 // monitorLink runs until the node answers within the timeout, or no call has waited for cutRetention.
 // A late answer is followed by another measurement, since its round trip includes the cut.
-func (r *Router) monitorLink(nodeID uint64, link *linkState, followerRoundTrip time.Duration) {
-	for isLate := true; isLate; {
-		timeout := minPingTimeout + pingTimeoutRoundTrips*max(followerRoundTrip, link.roundTrip)
-		link.roundTrip = r.measureRoundTrip(nodeID, link, timeout)
+func (r *Router) monitorLink(link *linkState) {
+	for wasCut := true; wasCut; {
+		link.roundTrip = r.measureRoundTrip(link)
+		wasCut = r.links.isCut(link.nodeID) && link.roundTrip != 0
 		r.links.setCut(link, false)
-		isLate = link.roundTrip >= timeout
 	}
+	now := r.platform.GetMonotonicTime()
 	r.links.mutex.Lock()
 	defer r.links.mutex.Unlock()
-	link.isRunning, link.nextCheckTime = false, r.platform.GetMonotonicTime()+probeDelay/2
+	r.links.recordRoundTripLocked(link.roundTrip, now)
+	link.isRunning, link.nextCheckTime = false, now+probeDelay/2
 }
 
-// measureRoundTrip pings a node until it answers, and marks link as cut after timeout. It returns 0 if it gives up.
+// measureRoundTrip pings a node until it answers, and marks link as cut after the timeout. It returns 0 if it gives up.
 // Every second ping uses the connection of the renewals, since large messages or an overload can block the other.
-func (r *Router) measureRoundTrip(nodeID uint64, link *linkState, timeout time.Duration) time.Duration {
+func (r *Router) measureRoundTrip(link *linkState) time.Duration {
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
-	// The timeout counts pings, so a pause of this process does not use it up.
-	for pingCount := 0; r.isLinkAwaited(link); pingCount++ {
-		if pingCount == pingsPerTimeout {
+	// The silence adds up the intervals of the pings, so a pause of this process does not count.
+	for pingCount, silence := 0, time.Duration(0); r.isLinkAwaited(link); pingCount++ {
+		interval := r.links.getPingTimeout(link) / pingsPerTimeout
+		if link.hasAnswered.Swap(false) {
+			silence = 0
+		} else if silence.Round(interval) >= pingsPerTimeout*interval {
 			r.links.setCut(link, true)
 		}
 		now := r.platform.GetMonotonicTime()
-		if address := r.cache.getAddress(nodeID); address != "" {
+		if address := r.cache.getAddress(link.nodeID); address != "" {
 			mailbox.Send(address, uint64(now), newRoutesRequest(&api.GetRoutes{PartitionId: api.MetadataPartitionID, UsesDedicatedConnection: pingCount%2 == 1}))
 		}
-		for endTime := now + timeout/pingsPerTimeout; now < endTime && r.background.Err() == nil; {
+		for endTime := now + interval; now < endTime && r.background.Err() == nil; {
 			delivery, _ := mailbox.Receive(r.background, endTime-now)
 			if now = r.platform.GetMonotonicTime(); delivery.Response != nil {
 				return now - time.Duration(delivery.Tag)
 			}
 		}
+		silence += interval
 	}
 	return 0
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/client"
 	"github.com/handoffdb/handoffdb/internal/harness/sim"
 )
@@ -108,5 +109,26 @@ func TestDistantLeaderOfNearbyFollowersServesClient(t *testing.T) {
 			attemptCount := remote.payments[index].attemptCount
 			s.Require(index == 0 || attemptCount == 1, "payment %d took %d attempts, expected 1 once the round trip is known", index, attemptCount)
 		}
+	})
+}
+
+func TestLeaderThatAnswersCallsButNoPingsIsNotCutOff(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		separateLeaders(s)
+		remote, holder := newRemoteStream(s, 1), s.LockKeys([]byte("y"))
+		// In a client that is short of processor time, any one response can be seconds late.
+		s.Network.AddFilter(false, func(p *sim.Packet) bool {
+			request, _ := p.Message.(*api.Request)
+			return p.From == remote.host.ID && p.To == separatedNodeID && request.GetGetRoutes() != nil
+		})
+		remote.startArrivals(20, 4*time.Second)
+		waiter := remote.host.StartTask(func() error {
+			return remote.incrementValues(remote.host.NewTimeoutContext(time.Minute), remote.store.Begin(), [][]byte{[]byte("a"), []byte("y")})
+		})
+		s.SleepFor(4 * time.Second)
+		holder.Rollback()
+		s.RequireSuccess("commit after the lock wait", s.WaitForTask("the waiting transaction", waiter))
+		remote.requireCommits(0)
 	})
 }
