@@ -71,6 +71,7 @@ func (t *Txn) checkCommitTime(ctx context.Context) error {
 
 // avoidLateRerun extends delay beyond the deadline of ctx if a rerun after it would have less than twice the time
 // that the refused t took. The deadline could otherwise turn a definite refusal into an unknown outcome.
+// checkCommitTime does not cover that, since it measures only commits that were executed.
 func (t *Txn) avoidLateRerun(ctx context.Context, delay time.Duration) time.Duration {
 	remaining, hasDeadline := t.client.platform.GetRemainingTime(ctx)
 	if margin := min(2*(t.client.platform.GetMonotonicTime()-t.beginTime), api.MaxDeadlineMargin); hasDeadline && remaining-delay < margin {

@@ -10,6 +10,6 @@ Found by a model tester, with two preferred nodes of two loops each.
 
 **Tests.** `TestFirstCandidatesSpreadOverEveryLoop` failed with all leaders of a loop on one node of two. `TestPreferredNodesLeadOnBothLoops` was the expected failure.
 
-**Seen on the way.** With or without this change, `TestNodeWithSlowCommitsHandsOffItsLeaders/lossy` misses its 4 s in 7 to 9 of 120 seeds, with writes of 100 to 190 ms. Its delays hit about a fifth of the samples, which is near the least that the score detects. Sampling the slowest commit of each tick would find them sooner, but also move more leaders on noisy machines; it was not tried.
+**Seen on the way.** With or without this change, `TestNodeWithSlowCommitsHandsOffItsLeaders/lossy` misses its 4 s in 7 to 9 of 120 seeds, with writes of 100 to 190 ms. Its delays hit about a fifth of the samples, which is near the least that the score detects. Sampling the slowest commit of each tick would find them sooner, but [also moves more leaders](lossy-link-is-detected-late.md) on a noisy network.
 
 The new order changed the timing of three more tests. One showed [a false refusal of a drain](drain-ignores-second-learner.md). `TestResentCommitsOnExhaustedDisksReturnDiskFull` had relied on two leaders being on different nodes, since a client resends 8 requests per node at once; it now uses two clients. Seed 228 of `TestFeedSeeds` read a backlog through a buffer of 500 bytes after 30 splits. It advanced in every round trip, but needed over 135 ms per change, so that buffer size now gets 200 ms per received change beyond the 60 s.
