@@ -252,6 +252,7 @@ func (t *Txn) finishCommitted() {
 
 // abort ends a transaction that is certain not to commit, and returns err.
 func (t *Txn) abort(err error) error {
+	err = t.explainYieldedCommit(err)
 	t.client.counters.countAbort(err)
 	if slices.ContainsFunc(t.participants, func(p *participant) bool { return p.mayHaveContext }) {
 		_, isOverloaded := errors.AsType[*OverloadedError](err)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/router"
@@ -30,6 +31,14 @@ func (t *lockHolder) YieldLocks(nodeID uint64) (mustAbort bool) {
 		}
 	}
 	return false
+}
+
+// explainYieldedCommit replaces the cause of an abort that YieldLocks, and not the caller, has asked for.
+func (t *Txn) explainYieldedCommit(err error) error {
+	if t.hasYieldedCommit && errors.Is(err, ErrRolledBack) {
+		return &AbortedError{t.id, fmt.Errorf("%w: the leader of one of its partitions does not answer this client", ErrTimeout)}
+	}
+	return err
 }
 
 // waitForCutLink delays the rerun of a transaction that has yielded its locks, which would only take them again.

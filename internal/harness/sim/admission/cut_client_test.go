@@ -91,6 +91,25 @@ func TestCutAbortsOnlyExpiringTransactionWithLocksOnOtherNodes(t *testing.T) {
 	})
 }
 
+func TestCommitThatYieldsToCutReportsTimeout(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		separateLeaders(s)
+		remote := newRemoteStream(s, 1)
+		remote.startRemotePayment()
+		remote.requireCommits(0)
+		holder, cut, txn := s.LockKeys([]byte("a")), cutClientLink(s, remote.host), remote.store.Begin()
+		err := s.WaitForTask("the commit", remote.host.StartTask(func() error {
+			return txn.Commit(remote.host.NewTimeoutContext(time.Minute), client.Add([]byte("a"), 1), client.Add([]byte("y"), 1))
+		}))
+		s.Require(client.IsRetryable(err) && errors.Is(err, client.ErrTimeout), "the commit returned %v, expected a retryable ErrTimeout", err)
+		holder.Rollback()
+		s.Network.RemoveFilter(cut)
+		s.RequireStatus(txn.ID(), client.StatusAborted)
+		s.RequireValue(s.Store, []byte("y"), "")
+	})
+}
+
 func TestDistantLeaderOfNearbyFollowersServesClient(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 2500 * time.Millisecond
