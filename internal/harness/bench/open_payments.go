@@ -30,7 +30,8 @@ type openPayment struct {
 	mutex          sync.Mutex
 	txn            *client.Txn
 	statementCount int
-	hasSurvived    bool
+	// commitErr is the result of txn, and not of a rerun.
+	commitErr error
 }
 
 // openPayments opens count payments of stream, using the clients of paymentStore in turn.
@@ -101,7 +102,7 @@ func (h *Harness) commitPayments(ctx context.Context, data *dataSet, stream *wor
 			payment.mutex.Lock()
 			defer payment.mutex.Unlock()
 			err := forceOutcome(ctx, payment.store.getClient(payment.request), payment.txn.Commit(ctx))
-			if payment.hasSurvived = err == nil; payment.hasSurvived {
+			if payment.commitErr = err; err == nil {
 				survivedCount.Add(1)
 			} else if client.IsRetryable(err) {
 				err = payment.store.ExecutePayment(ctx, payment.request)

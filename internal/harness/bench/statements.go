@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -111,25 +112,35 @@ func (h *Harness) runStatements(ctx context.Context, data *dataSet, payments []o
 	figures.Failed, figures.Latency = result.Failed, result.Latency
 }
 
-// verifyStatementRows checks that partitions hold one row for each statement of the surviving payments.
+// verifyStatementRows counts the rows that each payment's statements have left in partitions.
 func (h *Harness) verifyStatementRows(ctx context.Context, partitions []partition, payments []openPayment) error {
-	rowCount, expectedCount := 0, 0
-	for index := range payments {
-		if payments[index].hasSurvived {
-			expectedCount += payments[index].statementCount
-		}
-	}
+	rowCounts := make([]int, len(payments))
 	for _, target := range partitions {
 		prefix := h.formatStatementPrefix(target)
-		for _, err := range h.maintenanceClient.Scan(ctx, prefix, slices.Concat(prefix, []byte{0xff})) {
+		for row, err := range h.maintenanceClient.Scan(ctx, prefix, slices.Concat(prefix, []byte{0xff})) {
 			if err != nil {
 				return err
 			}
-			rowCount++
+			var index uint
+			if _, err := fmt.Sscanf(string(row.Key[len(prefix):]), "%x/", &index); err != nil || index >= uint(len(payments)) {
+				return fmt.Errorf("statement row %q belongs to none of the %d open transactions", row.Key, len(payments))
+			}
+			rowCounts[index]++
 		}
 	}
-	if rowCount != expectedCount {
-		return fmt.Errorf("the open transactions committed %d rows of their statements, expected %d", rowCount, expectedCount)
+	for index, rowCount := range rowCounts {
+		if err := payments[index].checkRowCount(rowCount); err != nil {
+			return fmt.Errorf("open transaction %d: %w", index, err)
+		}
 	}
 	return nil
+}
+
+// checkRowCount requires all rows of a committed transaction, none of an aborted one, and either if its outcome is unknown.
+func (p *openPayment) checkRowCount(rowCount int) error {
+	isUnknown := errors.Is(p.commitErr, workload.ErrOutcomeUnknown)
+	if rowCount == p.statementCount && (p.commitErr == nil || isUnknown) || rowCount == 0 && p.commitErr != nil {
+		return nil
+	}
+	return fmt.Errorf("found %d rows of its %d statements, and its commit returned %v", rowCount, p.statementCount, p.commitErr) //nolint:errorlint // The error may be nil.
 }
