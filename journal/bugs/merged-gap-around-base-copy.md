@@ -8,4 +8,4 @@ Found by a model tester, on real processes, in three of three runs. Format versi
 
 **Fix.** [Forks](rollback-while-timestamps-are-ahead-mixes-archive.md) replace the gaps. A checked one has no start any more, so there is no list and no merge.
 
-**Test.** `TestForkSeeds` requires that a check removes the start.
+**Test.** `TestForkSeeds` requires that a check removes the start. Two attempts to repeat the symptom on real processes before the fix, with 34 and 36 restarts, did not show it, so no test was seen to fail for it. Both passed after the fix, as did 170 s of random kills, restarts and splits under load with 17 generations on one feed.
