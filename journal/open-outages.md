@@ -9,3 +9,4 @@
 | A dead node's replacement receives most of its replicas by a second move | Open. Sending all copies to the new node took [2,921 s instead of 231 s](placement.md) in the model, during which each partition lacks a replica. The second moves cost only bandwidth |
 | `node drain --zone` refused a zone 15 to 25 s after `node wait` on [600 nodes](full-scale.md) | Not reproduced. In the one run with a recorded reason, a voter was unhealthy on a machine with 70% steal, so the refusal was right. `TestZoneUpgradeOfReleaseToleratesCrashes` requires each drain to succeed right after the wait, on six nodes |
 | A reader's scan waits while two majorities cannot reach each other | Open, and not attempted. A client that relays a cut decides how long its barriers delay commits, up to 400 ms each. The role `reader` must not be able to do that, and signed requests would not prevent it |
+| 3 of 40 clusters were unhealthy or lacked their reserve 20 s after their full disks had been emptied | The script of those runs was not available. Of 35 new runs on disks of 200 MiB, 34 had caught up and had their reserve within 3 s of the last delete. In 15, another program then took all free space three times, and freed it. One of those took the released reserve too, and a node exited, as the manual says |
