@@ -25,7 +25,7 @@ that of a [lossy link](lossy-link-is-detected-by-phase-of-ticks.md), and `TestUp
 | All six, with 60 partitions | 25 ms | 26 ms |
 | Five of six, in a partition without the dead one | 23 ms | 329 ms |
 
-The last row is the time for which a starting node counts every peer as reachable.
+The last row is the time for which a starting node counts every peer as reachable. Four real nodes with 20,000 partitions on three CPUs had all leaders 17.8 and 18.6 s after a restart before the change, and 17.1 and 17.5 s with it.
 
 **Tests.** `TestTwoOldDisksAwaitEvidenceOfOtherPartition` fails without the fix. `model/disk_check.pml` has two old disks and a dropped tail, and needs each rule. `TestLateEvidenceSeeds` mixes old and empty disks and dropped tails with three and five replicas, and passed 1,000 seeds, as did `TestUnsharedEvidenceSeeds`. Each finds a planted bug in its second seed.
 
