@@ -4,7 +4,7 @@
 
 **Decision.** The coordinator checks the destination before it resumes, while it reports, and before it deletes. The nodes have no secret key, so all checks use names only.
 
-- *History.* Before each log object, a task writes an empty object whose name has the span and a hash of its commits' timestamps and IDs. A new coordinator starts no writer until one task has read the feed again for all spans above the stored progress, and has found no later generation. A mismatch ends the feed.
+- *History.* Before each log object, a task writes an empty object whose name has the span and a hash of its commits' timestamps, IDs and keys. A new coordinator starts no writer until one task has read the feed again for all spans above the stored progress, and has found no later generation. A mismatch ends the feed.
 - *Objects.* One task lists what the stored progress relies on. A loss starts a generation on the same feed, so an older base copy can still roll forward.
 - *Deletion.* The task lists the remaining base copy first.
 
@@ -15,7 +15,7 @@
 | The digest inside the object | The nodes cannot decrypt it |
 | Each log task checks its own shard | A shard without a mismatch would continue, and complete the other half of a lost payment with nothing |
 | A replicated intent before each upload | A commit of the metadata partition per object, and a round of lag |
-| A hash of the changes too | Their order and the bounds of range deletes depend on the splits since, so it could report a false mismatch |
+| A hash of the changes too | Their order and the bounds of range deletes depend on the splits since, so it could report a false mismatch. [A sum of their keys](bugs/rollback-of-half-payment-keeps-archive-digest.md) does not |
 
 A base task now writes its manifest only once the shard's log has passed its pieces. Otherwise a piece could hold lost commits that no digest covers. A new generation also checks its predecessor's spans, since a base copy can be due at once after a rollback.
 

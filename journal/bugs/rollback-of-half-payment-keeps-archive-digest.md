@@ -1,4 +1,4 @@
-# Open: a rollback of half a payment keeps the archive's digest
+# A rollback of half a payment kept the archive's digest
 
 **Found by** a model tester, on real processes, in three of three runs.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The fork is checked, but a digest hashes only each commit's timestamp and ID, which the remaining half supplies.
 
-**Fix, not applied.** `journal/drafts/digest-of-keys.patch` adds a sum of the keys' hashes. A range delete adds its start and subtracts its end, so neither the order nor a split changes the sum. The tester's script passes with it. Twenty digests of 512,394 changes, with large commits, range deletes and splits, were equal when read again. It changes a stored format, and came after the last time for that.
+**Fix.** A digest also has a sum of the keys' hashes. A range delete adds its start and subtracts its end, so neither the order nor a split changes the sum. The tester's script passes with it. Twenty digests of 512,394 changes, with large commits, range deletes and splits, were equal when read again.
 
-**Test.** `TestKnownIssueDigestIgnoresLostPartOfCommit`.
+**Cost.** One hash of each key in the log task. No release has written digests.
+
+**Test.** `TestDigestDependsOnKeysOfCommitButNotOnItsPartitions`, whose predecessor showed equal digests.

@@ -9,32 +9,49 @@ import (
 	"path"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/handoffdb/handoffdb/api"
+	"github.com/handoffdb/handoffdb/internal/protocol/changes"
 )
 
 const digestBytes = 16
 
-// Digester identifies a history by the timestamps and IDs of its commits. It omits their changes, whose
-// order and division into ranges depend on the partitions from which they were read.
+// Digester identifies a history by the timestamps, IDs and keys of its commits. A partition can lose its part of a
+// commit alone. The order of the keys, and the division of ranges, depend on the partitions from which they were
+// read, and do not change the digest.
 type Digester struct {
 	hash          hash.Hash
 	lastTimestamp int64
 	lastID        api.TransactionID
+	// keySum adds the hash of each key, and subtracts that of the end of each range.
+	keySum uint64
 }
 
 // NewDigester returns the Digester of an empty history.
 func NewDigester() *Digester { return &Digester{hash: sha256.New()} }
 
-// AddCommit takes the commits in the order of the feed. A further part of the last one changes nothing.
-func (d *Digester) AddCommit(timestamp int64, id api.TransactionID) {
+// AddCommit takes the commits, or their parts, in the order of the feed.
+func (d *Digester) AddCommit(timestamp int64, id api.TransactionID, list []changes.Change) {
 	if timestamp != d.lastTimestamp || id != d.lastID {
-		d.hash.Write(append(binary.BigEndian.AppendUint64(nil, uint64(timestamp)), id[:]...))
+		d.hash.Write(append(binary.BigEndian.AppendUint64(d.encodeKeySum(), uint64(timestamp)), id[:]...))
 		d.lastTimestamp, d.lastID = timestamp, id
+	}
+	for index := range list {
+		change := &list[index]
+		if d.keySum += xxhash.Sum64(change.Key); change.Kind == changes.KindDeleteRange && len(change.End) > 0 {
+			d.keySum -= xxhash.Sum64(change.End)
+		}
 	}
 }
 
+func (d *Digester) encodeKeySum() []byte { return binary.BigEndian.AppendUint64(nil, d.keySum) }
+
 // GetDigest returns hexadecimal digits.
-func (d *Digester) GetDigest() string { return fmt.Sprintf("%x", d.hash.Sum(nil)[:digestBytes]) }
+func (d *Digester) GetDigest() string {
+	digest := sha256.Sum256(d.hash.Sum(d.encodeKeySum()))
+	return fmt.Sprintf("%x", digest[:digestBytes])
+}
 
 // SpanDigest is the digest of a shard's commits in (After, Until].
 type SpanDigest struct {

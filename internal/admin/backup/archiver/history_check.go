@@ -142,7 +142,7 @@ func (c *HistoryChecker) compareShard(ctx context.Context, generation *api.Archi
 				return err
 			}
 			if activity.RecordStep(ctx); len(event.Changes) > 0 {
-				digester.AddCommit(event.Timestamp, event.TransactionID)
+				digester.AddCommit(event.Timestamp, event.TransactionID, event.Changes)
 			}
 		}
 		if digester.GetDigest() != stored.Digest {

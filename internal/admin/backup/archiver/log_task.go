@@ -103,7 +103,7 @@ func writeLogObject(ctx context.Context, reader *feedclient.Reader, destination 
 			return nil, err
 		}
 		if activity.RecordStep(ctx); len(event.Changes) > 0 {
-			digester.AddCommit(event.Timestamp, event.TransactionID)
+			digester.AddCommit(event.Timestamp, event.TransactionID, event.Changes)
 			body = body[:0]
 			for index := range event.Changes {
 				body = changes.AppendChange(body, &event.Changes[index])
