@@ -105,7 +105,7 @@ func (s *Service) limitToSettled(timestamp int64) int64 {
 // planCheckpoint returns the entry that a read of feedID must propose now, or nil.
 func (s *Service) planCheckpoint(feedID uint64, minClock int64) *logpb.Command {
 	now := s.leader.Loop.Now()
-	if now < s.forks.nextCheckpointTime || !s.leader.Partition.Changes.IsArchiveFeed(feedID) || !s.Cluster.IsActive(format.Forks) {
+	if s.isLoggingCheckpoint || now < s.forks.nextCheckpointTime || !s.leader.Partition.Changes.IsArchiveFeed(feedID) || !s.Cluster.IsActive(format.Forks) {
 		return nil
 	}
 	s.forks.nextCheckpointTime = now + checkpointInterval

@@ -47,19 +47,20 @@ func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges)
 	var deferred []*Service
 	for _, query := range request.Queries {
 		queried := s.Registry.findServing(query.PartitionId)
-		if queried == nil || queried.isAdvancingClock || !queried.MayHaveFeed() {
+		if queried == nil || !queried.MayHaveFeed() {
 			continue
 		}
-		command := queried.planCheckpoint(request.FeedId, timestamp)
-		if command == nil && queried.leader.GetProposedClock() >= minClock {
+		// Other readers may always have an advance in flight, so a checkpoint does not wait for one.
+		command, isPending := queried.planCheckpoint(request.FeedId, timestamp), &queried.isLoggingCheckpoint
+		if command == nil && (queried.hasPendingAdvance() || queried.leader.GetProposedClock() >= minClock) {
 			continue
 		} else if command == nil {
-			command = &logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}
+			command, isPending = &logpb.Command{Body: &logpb.Command_AdvanceClock{AdvanceClock: timestamp}}, &queried.isAdvancingClock
 		}
 		pendingCount++
-		queried.isAdvancingClock = true
+		*isPending = true
 		queried.leader.Propose(command, func(storage.Effects) {
-			queried.isAdvancingClock = false
+			*isPending = false
 			if pendingCount--; pendingCount == 0 {
 				startRead()
 			}
@@ -84,9 +85,11 @@ func (s *Service) handleReadChanges(call service.Call, request *api.ReadChanges)
 	})
 }
 
+func (s *Service) hasPendingAdvance() bool { return s.isAdvancingClock || s.isLoggingCheckpoint }
+
 func expediteAdvances(services []*Service) {
 	for _, s := range services {
-		if s.isAdvancingClock && !s.leader.IsFrozen() {
+		if s.hasPendingAdvance() && !s.leader.IsFrozen() {
 			s.leader.ExpediteProposals()
 		}
 	}

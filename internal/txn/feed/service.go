@@ -59,9 +59,9 @@ type Service struct {
 	// proposedCatalog is the latest that this leader has proposed, or nil.
 	proposedCatalog *api.FeedCatalog
 	// These describe the unapplied proposals.
-	pendingSyncCount, pendingUpdateCount int
-	isTrimming, isAdvancingClock         bool
-	forks                                forkState
+	pendingSyncCount, pendingUpdateCount              int
+	isTrimming, isAdvancingClock, isLoggingCheckpoint bool
+	forks                                             forkState
 }
 
 // NewService returns the Service of leader.
