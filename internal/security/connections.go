@@ -89,9 +89,9 @@ func (l *loadedCredentials) checkChain(chain []*x509.Certificate, now time.Time)
 	}) {
 		return fmt.Errorf("certificate authority %q is no longer trusted", root.Subject.CommonName)
 	}
-	for _, certificate := range chain {
-		if serialNumber := FormatSerialNumber(certificate.SerialNumber); l.isRevoked[certificateID{string(certificate.RawIssuer), serialNumber}] {
-			return fmt.Errorf("certificate %q with serial number %s is revoked", certificate.Subject.CommonName, serialNumber)
+	for index, certificate := range chain {
+		if l.revocations.isRevoked(certificate, chain[min(index+1, len(chain)-1)]) {
+			return fmt.Errorf("certificate %q with serial number %s is revoked", certificate.Subject.CommonName, FormatSerialNumber(certificate.SerialNumber))
 		}
 	}
 	return nil

@@ -79,7 +79,7 @@ type loadedCredentials struct {
 	config      *tls.Config
 	expiry      time.Time
 	authorities []*x509.Certificate
-	isRevoked   map[certificateID]bool
+	revocations revocationIndex
 }
 
 // LoadNodeCredentials reads the certificate directory of the node that others
@@ -96,7 +96,7 @@ func (c *NodeCredentials) Reload() (err error) {
 	if loaded.config, loaded.authorities, err = loadDirectory(c.directory); err != nil {
 		return err
 	}
-	if loaded.isRevoked, err = loadRevokedIDs(c.directory, loaded.authorities); err != nil {
+	if loaded.revocations, err = loadRevocations(c.directory, loaded.authorities); err != nil {
 		return err
 	}
 	if loaded.expiry, err = loaded.verifyNodeCertificate(c.host); err != nil {
@@ -170,7 +170,7 @@ func (c *NodeCredentials) GetConfig() *tls.Config { return c.current.Load().conf
 func (c *NodeCredentials) GetExpiry() time.Time { return c.current.Load().expiry }
 
 // GetRevokedCount returns the number of certificates in the current revocation lists.
-func (c *NodeCredentials) GetRevokedCount() int { return len(c.current.Load().isRevoked) }
+func (c *NodeCredentials) GetRevokedCount() int { return len(c.current.Load().revocations) }
 
 // NewListenerConfig returns a configuration that follows reloads. The listener must call AuthorizeConnection:
 // in verify, or after the handshake if verify is nil, when it can tell the dialer the reason for a refusal.

@@ -80,15 +80,34 @@ func checkListSignature(list *x509.RevocationList, authorities []*x509.Certifica
 	return err
 }
 
-func loadRevokedIDs(directory string, authorities []*x509.Certificate) (map[certificateID]bool, error) {
+// isPredecessorList reports whether another key has signed list before authority's creation.
+func isPredecessorList(list *x509.RevocationList, authority *x509.Certificate) bool {
+	return list.ThisUpdate.Before(authority.NotBefore) &&
+		authority.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature) != nil
+}
+
+// revocationIndex holds the lists that name each certificate.
+type revocationIndex map[certificateID][]*x509.RevocationList
+
+func loadRevocations(directory string, authorities []*x509.Certificate) (revocationIndex, error) {
 	lists, err := readRevocationLists(directory, authorities)
-	isRevoked := map[certificateID]bool{}
+	revocations := revocationIndex{}
 	for _, list := range lists {
 		for _, entry := range list.RevokedCertificateEntries {
-			isRevoked[certificateID{string(list.RawIssuer), FormatSerialNumber(entry.SerialNumber)}] = true
+			id := certificateID{string(list.RawIssuer), FormatSerialNumber(entry.SerialNumber)}
+			revocations[id] = append(revocations[id], list)
 		}
 	}
-	return isRevoked, err
+	return revocations, err
+}
+
+// isRevoked ignores only a predecessor's list that is also older than certificate. Any other list with
+// issuer's name counts, since an authority that has changed its key may revoke the old key's certificates.
+func (r revocationIndex) isRevoked(certificate, issuer *x509.Certificate) bool {
+	lists := r[certificateID{string(certificate.RawIssuer), FormatSerialNumber(certificate.SerialNumber)}]
+	return slices.ContainsFunc(lists, func(list *x509.RevocationList) bool {
+		return !list.ThisUpdate.Before(certificate.NotBefore) || !isPredecessorList(list, issuer)
+	})
 }
 
 // ReadSerialNumber returns the serial number of the certificate at path, which the authority in
@@ -132,7 +151,7 @@ func RevokeCertificates(authorityDirectory string, serialNumbers []*big.Int) (pa
 	template := &x509.RevocationList{Number: big.NewInt(now.UnixNano()), ThisUpdate: now.Add(-backdating), NextUpdate: authority.Leaf.NotAfter}
 	var content []byte
 	for _, list := range lists {
-		if bytes.Equal(list.RawIssuer, authority.Leaf.RawSubject) {
+		if bytes.Equal(list.RawIssuer, authority.Leaf.RawSubject) && !isPredecessorList(list, authority.Leaf) {
 			template.RevokedCertificateEntries = append(template.RevokedCertificateEntries, list.RevokedCertificateEntries...)
 		} else {
 			content = append(content, pem.EncodeToMemory(&pem.Block{Type: revocationBlockType, Bytes: list.Raw})...)

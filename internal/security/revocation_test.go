@@ -105,3 +105,50 @@ func TestRevocationListWithoutKeyIDIsNotMatchedToLaterAuthority(t *testing.T) {
 	lists[0].RawTBSRevocationList[len(lists[0].RawTBSRevocationList)-1]++
 	require.Error(t, checkListSignature(lists[0], authorities), "damaged list")
 }
+
+// Other tools number certificates sequentially, and start again for a new authority.
+func TestListOfReplacedAuthorityDoesNotRevokeCertificateOfSuccessor(t *testing.T) {
+	serialNumber, now := big.NewInt(1), time.Now()
+	createChain := func(notBefore time.Time) (directory string, chain []*x509.Certificate) {
+		options := Options{Directory: t.TempDir()}
+		template, err := options.newTemplate("authority", time.Hour)
+		require.NoError(t, err)
+		template.IsCA, template.KeyUsage, template.NotBefore = true, x509.KeyUsageCertSign, notBefore
+		certificate, key, err := generateCertificate(template, nil, nil)
+		require.NoError(t, err)
+		require.NoError(t, options.writeFiles(file{authorityKeyFile, key, 0o600}, file{authorityFile, certificate, 0o644}))
+		authority, err := loadAuthority(options.Directory)
+		require.NoError(t, err)
+		leaf := &x509.Certificate{SerialNumber: serialNumber, RawIssuer: authority.Leaf.RawSubject, NotBefore: notBefore, NotAfter: template.NotAfter}
+		return options.Directory, []*x509.Certificate{leaf, authority.Leaf}
+	}
+	previousDirectory, previousChain := createChain(now.Add(-2 * backdating))
+	nextDirectory, nextChain := createChain(now)
+	checkChain := func(directory string, chain []*x509.Certificate) (err error) {
+		loaded := &loadedCredentials{authorities: []*x509.Certificate{previousChain[1], nextChain[1]}}
+		loaded.revocations, err = loadRevocations(directory, loaded.authorities)
+		require.NoError(t, err)
+		return loaded.checkChain(chain, now)
+	}
+	revokeCertificate := func(directory string, serialNumber *big.Int) {
+		_, err := RevokeCertificates(directory, []*big.Int{serialNumber})
+		require.NoError(t, err)
+	}
+
+	revokeCertificate(previousDirectory, serialNumber)
+	require.ErrorContains(t, checkChain(previousDirectory, previousChain), "is revoked")
+	require.NoError(t, checkChain(previousDirectory, nextChain))
+
+	require.NoError(t, os.Rename(filepath.Join(previousDirectory, revocationFile), filepath.Join(nextDirectory, revocationFile)))
+	revokeCertificate(nextDirectory, big.NewInt(2))
+	require.ErrorContains(t, checkChain(nextDirectory, previousChain), "is revoked", "after the successor has extended the file")
+	require.NoError(t, checkChain(nextDirectory, nextChain), "after the successor has extended the file")
+
+	// The date of this list is backdated to before its authority's creation.
+	revokeCertificate(nextDirectory, serialNumber)
+	require.ErrorContains(t, checkChain(nextDirectory, nextChain), "is revoked")
+
+	require.NoError(t, os.Remove(filepath.Join(nextDirectory, revocationFile)))
+	revokeCertificate(nextDirectory, serialNumber)
+	require.ErrorContains(t, checkChain(nextDirectory, previousChain), "is revoked", "the successor's list names an earlier certificate")
+}
