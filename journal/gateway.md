@@ -43,3 +43,7 @@ The rule against stale tokens is not tested this way, because the workload never
 Sequential payments on two partitions, three runs each, on a busy shared machine: 2.66, 2.36 and 2.36 ms with the Go client, and 4.39, 5.13 and 4.94 ms through the gateway, which adds three gRPC calls. The token had 86 bytes. Throughput was not measured.
 
 A delayed copy of an old statement aborts a healthy transaction, because the gateway cannot tell it from a different statement with a stale token, whose writes may have reached a participant. gRPC's cancellation normally stops that copy first.
+
+## An identical resent `Commit` that gets `ALREADY_EXISTS`
+
+A model tester saw this once, after an abandoned `Execute`, with correct effects. It is the manual's "invalid `Commit` on a transaction that has committed". The caller breaks rule 3, and commits through another gateway without the unanswered `Execute`. The gateway that remembers that `Execute` refuses the resent `Commit`, tries to abort, and finds the commit. A caller that resends the `Execute` first gets success from both. `TestResentCommitIsInvalidOnlyIfItOmitsUnansweredStatement` shows both cases. The tester's own run was not available, so that it took this path is an inference.
