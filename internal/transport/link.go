@@ -191,8 +191,9 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	}
 	options := &l.network.options
 	greeting := hello{Kind: kindPeer, Class: l.class, Source: options.Local, DestinationID: l.nodeID, gate: options.Gate}
-	startTime := time.Now()
-	session, err := dialSession(dialContext, l.dialer.connectToPeer, address, l.network.getTLSConfig(), greeting)
+	startTime, roundTrip := time.Now(), &l.network.getPeer(l.nodeID).roundTrip
+	dialer := l.dialer.allowRoundTrip(time.Duration(roundTrip.Load()))
+	session, err := dialSession(dialContext, dialer.connectToPeer, address, l.network.getTLSConfig(), greeting)
 	l.dialer = l.dialer.adaptTimeout(time.Since(startTime), err)
 	if conflict, isConflict := errors.AsType[*processepoch.Conflict](err); isConflict {
 		options.HandleConflict(l.nodeID, conflict, l.network.wasAdmitted.Load())
@@ -200,6 +201,7 @@ func (l *link) connect(dialContext context.Context, conn *Conn, address string) 
 	} else if err != nil {
 		return cmp.Or(context.Cause(dialContext), err)
 	}
+	roundTrip.Store(int64(session.handshakeDuration))
 	watchContext, stopWatching := context.WithCancel(l.network.ctx)
 	defer stopWatching()
 	if err := l.watchCertificate(watchContext, session, conn); err != nil {

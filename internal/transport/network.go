@@ -69,6 +69,9 @@ type Network struct {
 // peer holds the connections to and from one node.
 type peer struct {
 	links [env.ClassCount]link
+	// roundTrip is the time.Duration of the last handshake of any link, which the dials of all allow for.
+	// A data link's timeouts would otherwise end the control connection; see testControlLink.
+	roundTrip atomic.Int64
 
 	// mutex is read-locked during each delivery, so that none from the previous
 	// process follows a change of incarnation.
@@ -130,6 +133,7 @@ func (n *Network) getPeer(nodeID uint64) *peer {
 		p = &peer{}
 		for class := range env.ClassCount {
 			p.links[class] = link{network: n, nodeID: nodeID, class: class, address: n.options.AddressOverrides[nodeID]}
+			p.links[class].dialer.isControl = class == env.ClassControl
 		}
 		n.peers[nodeID] = p
 	}

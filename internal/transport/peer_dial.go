@@ -21,16 +21,26 @@ const (
 type peerDialer struct {
 	// extraTimeout is added to peerConnectTimeout.
 	extraTimeout time.Duration
+	// isControl permits a third descriptor, within the 8 that a peer's links may use.
+	isControl bool
 }
 
-// adaptTimeout returns the dialer that follows a dial and handshake of duration. A timeout doubles the next.
+// adaptTimeout returns the dialer that follows a dial and handshake of duration. After a timeout, the
+// round trip is unknown, so the next dial has maxPeerConnectTimeout.
 func (d peerDialer) adaptTimeout(duration time.Duration, err error) peerDialer {
 	if err == nil {
-		d.extraTimeout = duration
+		d.extraTimeout = 0
+		return d.allowRoundTrip(duration)
 	} else if isTimeout(err) {
-		d.extraTimeout = 2*d.extraTimeout + peerConnectTimeout
+		return d.allowRoundTrip(maxPeerConnectTimeout)
 	}
-	return peerDialer{min(d.extraTimeout, maxPeerConnectTimeout-peerConnectTimeout)}
+	return d
+}
+
+// allowRoundTrip returns a dialer whose extraTimeout is at least roundTrip, within maxPeerConnectTimeout.
+func (d peerDialer) allowRoundTrip(roundTrip time.Duration) peerDialer {
+	d.extraTimeout = min(max(d.extraTimeout, roundTrip), maxPeerConnectTimeout-peerConnectTimeout)
+	return d
 }
 
 // dialTCP sets the connection's user timeout from the round trip of its dial.
@@ -54,8 +64,9 @@ func dialTCP(ctx context.Context, timeout time.Duration, network, address string
 type connectFunction func(ctx context.Context, network, address string) (net.Conn, error)
 
 // connectToPeer runs one attempt for the whole timeout, and beside it a series of attempts
-// of redialInterval each, so it holds two descriptors at most. The kernel would repeat a lost
-// SYN only after a second, and a returning peer cannot vote until it is connected.
+// of redialInterval each. The kernel would repeat a lost SYN only after a second, and a returning
+// peer cannot vote until it is connected. A control link's long dial has a second series, of
+// peerConnectTimeout each, for a peer in another region. Each series holds one descriptor.
 func (d peerDialer) connectToPeer(ctx context.Context, network, address string) (net.Conn, error) {
 	type attempt struct {
 		conn net.Conn
@@ -77,16 +88,20 @@ func (d peerDialer) connectToPeer(ctx context.Context, network, address string) 
 	go func() {
 		reportResult(dialTCP(ctx, peerConnectTimeout+d.extraTimeout, network, address))
 	}()
-	go func() {
-		// These failures decide nothing, since the round trip may exceed their timeout.
-		for dialTime := time.Now(); wait.SleepUntil(ctx, dialTime.Add(redialInterval)) == nil; {
+	// These failures decide nothing, since the round trip may exceed their timeout.
+	repeatAttempts := func(timeout time.Duration) {
+		for dialTime := time.Now(); wait.SleepUntil(ctx, dialTime.Add(timeout)) == nil; {
 			dialTime = time.Now()
-			if conn, err := dialTCP(ctx, redialInterval, network, address); err == nil {
+			if conn, err := dialTCP(ctx, timeout, network, address); err == nil {
 				reportResult(conn, nil)
 				return
 			}
 		}
-	}()
+	}
+	go repeatAttempts(redialInterval)
+	if d.isControl && d.extraTimeout >= peerConnectTimeout {
+		go repeatAttempts(peerConnectTimeout)
+	}
 	first := <-results
 	return first.conn, first.err
 }

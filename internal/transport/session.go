@@ -33,6 +33,8 @@ type session struct {
 	hello       hello
 	remote      Identity
 	affiliation api.Affiliation
+	// handshakeDuration is at least one round trip on the dialer's side.
+	handshakeDuration time.Duration
 }
 
 // DialOptions are the optional parameters of Dial.
@@ -135,7 +137,9 @@ func runHandshake(ctx context.Context, tcp *net.TCPConn, exchange func(*session)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { socket.abort(ctx.Err()) })
 	s := &session{socket: socket, stream: socket}
+	startTime := time.Now()
 	err = exchange(s)
+	s.handshakeDuration = time.Since(startTime)
 	if !stop() {
 		err = fmt.Errorf("handshake: %w", ctx.Err())
 	}
