@@ -72,10 +72,19 @@ func createArchiveFeed(s *sim.Script) *api.Feed {
 // loseCommit reads a new commit above position, and returns all nodes to earlier copies of their disks.
 func loseCommit(s *sim.Script, feed *api.Feed, position int64) (lostTimestamp int64) {
 	s.SleepFor(time.Second)
-	images := []*sim.DiskImage{s.CopyDisk(1), s.CopyDisk(2), s.CopyDisk(3)}
+	images := copyDisks(s)
 	s.PutValue(sim.FirstKey, "lost")
 	_, lostTimestamp = readFork(s, feed, position)
 	s.SleepFor(time.Second)
+	restoreDisks(s, images)
+	return lostTimestamp
+}
+
+func copyDisks(s *sim.Script) []*sim.DiskImage {
+	return []*sim.DiskImage{s.CopyDisk(1), s.CopyDisk(2), s.CopyDisk(3)}
+}
+
+func restoreDisks(s *sim.Script, images []*sim.DiskImage) {
 	for _, m := range s.Machines {
 		m.CrashProcess(sim.CrashKill)
 	}
@@ -84,7 +93,6 @@ func loseCommit(s *sim.Script, feed *api.Feed, position int64) (lostTimestamp in
 		m.StartProcess()
 	}
 	s.WaitUntilHealthy()
-	return lostTimestamp
 }
 
 // runForkSeed requires that readers on both sides of a lost commit learn of it.
