@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,13 +17,16 @@ const (
 	checkpointInterval = 500 * time.Millisecond
 	// quorumTimeout is how long pages wait for the proof that a restart has lost no commit.
 	quorumTimeout = 1500 * time.Millisecond
+	// formatVersionTimeout is how long pages wait for an activation of forks that the node's disk may have lost.
+	// It starts at the first read of an archive, which shows that the rest of the cluster is reachable.
+	formatVersionTimeout = 2500 * time.Millisecond
 )
 
 // forkState is a leader's view of the restarts. A rollback restarts a majority. A leader that was cut off or paused
 // keeps its term if the others lose all that they have done meanwhile.
 //
 // Invariant: no page of an archive, and no checkpoint, passes a restart until the leader has proposed a fork,
-// or a quorum is known to have kept running.
+// or a quorum is known to have kept running, or formatVersionTimeout has ended without the activation of forks.
 type forkState struct {
 	// settledCounts are the recovery counts for which one of those holds.
 	settledCounts []*api.ReplicaProgress
@@ -30,6 +34,8 @@ type forkState struct {
 	isUnsettled   bool
 	heldTimestamp int64
 	deadline      time.Duration
+	// isWaitingForFormatVersion is set if the leadership has started unsettled, without the activation of forks.
+	isWaitingForFormatVersion bool
 	// proposedID is that of the latest fork until it is applied.
 	proposedID         uint64
 	nextCheckpointTime time.Duration
@@ -38,20 +44,36 @@ type forkState struct {
 // RecordForkAtStart must precede all other proposals of the leadership.
 func (s *Service) RecordForkAtStart() {
 	s.forks.settledCounts = s.leader.Partition.State.ChangeLog.GetRecoveryCounts()
-	s.settleRestarts(s.needsForks() && len(s.listRestartedNodes()) > 0)
+	hasRestart := s.mayHaveArchiveFeed() && len(s.listRestartedNodes()) > 0
+	if isActive := s.Cluster.IsActive(format.Forks); hasRestart && !isActive && !s.hasFormatVersionTimedOut() {
+		s.holdPages()
+		s.forks.isWaitingForFormatVersion = true
+	} else {
+		s.settleRestarts(hasRestart && isActive)
+	}
 }
 
 // HandlePeerRecovery follows an increase of another replica's recovery count.
 func (s *Service) HandlePeerRecovery() {
-	if !s.needsForks() {
+	switch {
+	case !s.mayHaveArchiveFeed(), !s.forks.isUnsettled && !s.Cluster.IsActive(format.Forks):
 		s.settleRestarts(false)
-	} else if !s.forks.isUnsettled {
-		s.forks.isUnsettled, s.forks.heldTimestamp, s.forks.deadline = true, s.leader.Partition.GetCommittedTimestamp(), 0
+	case !s.forks.isUnsettled:
+		s.holdPages()
 	}
 }
 
-func (s *Service) needsForks() bool {
-	return (s.leader.Partition.Changes.HasArchiveFeed() || s.pendingSyncCount > 0) && s.Cluster.IsActive(format.Forks)
+func (s *Service) holdPages() {
+	s.forks.isUnsettled, s.forks.heldTimestamp, s.forks.deadline = true, s.leader.Partition.GetCommittedTimestamp(), 0
+}
+
+func (s *Service) mayHaveArchiveFeed() bool {
+	return s.leader.Partition.Changes.HasArchiveFeed() || s.pendingSyncCount > 0
+}
+
+func (s *Service) hasFormatVersionTimedOut() bool {
+	deadline := s.Registry.formatVersionDeadline
+	return deadline != 0 && s.leader.Loop.Now() >= deadline
 }
 
 func (s *Service) listRestartedNodes() (nodeIDs []uint64) {
@@ -70,6 +92,13 @@ func (s *Service) settleRestartsIfPossible(mayWait bool) {
 	if !s.forks.isUnsettled || s.leader.IsFrozen() {
 		return
 	}
+	if s.forks.isWaitingForFormatVersion {
+		s.Registry.formatVersionDeadline = cmp.Or(s.Registry.formatVersionDeadline, s.leader.Loop.Now()+formatVersionTimeout)
+		if isActive := s.Cluster.IsActive(format.Forks); isActive || s.hasFormatVersionTimedOut() {
+			s.settleRestarts(isActive)
+		}
+		return
+	}
 	restartedIDs, now := s.listRestartedNodes(), s.leader.Loop.Now()
 	if s.forks.deadline == 0 {
 		s.forks.deadline = now + quorumTimeout
@@ -81,7 +110,10 @@ func (s *Service) settleRestartsIfPossible(mayWait bool) {
 }
 
 func (s *Service) settleRestarts(needsFork bool) {
-	s.forks.settledCounts, s.forks.isUnsettled = s.Restarts.ListRecoveryCounts(), false
+	if needsFork && s.forks.isUnsettled {
+		s.proposeFirstCheckpoints()
+	}
+	s.forks.settledCounts, s.forks.isUnsettled, s.forks.isWaitingForFormatVersion = s.Restarts.ListRecoveryCounts(), false, false
 	if !needsFork {
 		return
 	}
@@ -92,6 +124,16 @@ func (s *Service) settleRestarts(needsFork bool) {
 			s.forks.proposedID = 0
 		}
 	})
+}
+
+// proposeFirstCheckpoints makes the next fork start at heldTimestamp in the feeds that have no checkpoint.
+// It would otherwise start at the clock, which may have passed the lost commits. A later feed has none of those.
+func (s *Service) proposeFirstCheckpoints() {
+	for _, registration := range s.leader.Partition.State.ChangeLog.GetFeeds() {
+		if registration.Feed.IsOfArchive() && registration.CheckpointTimestamp == 0 && registration.StartTimestamp <= s.forks.heldTimestamp {
+			s.leader.Propose(s.newCheckpoint(registration.Feed.Id, s.forks.heldTimestamp, 0), func(storage.Effects) {})
+		}
+	}
 }
 
 // limitToSettled returns how much of timestamp precedes all unsettled restarts.
@@ -109,7 +151,10 @@ func (s *Service) planCheckpoint(feedID uint64, minClock int64) *logpb.Command {
 		return nil
 	}
 	s.forks.nextCheckpointTime = now + checkpointInterval
-	timestamp := s.limitToSettled(s.leader.Partition.GetCommittedTimestamp())
+	return s.newCheckpoint(feedID, s.limitToSettled(s.leader.Partition.GetCommittedTimestamp()), minClock)
+}
+
+func (s *Service) newCheckpoint(feedID uint64, timestamp, minClock int64) *logpb.Command {
 	return &logpb.Command{Body: &logpb.Command_FeedCheckpoint{FeedCheckpoint: &logpb.FeedCheckpoint{
 		MinClock: minClock, RecoveryCounts: s.forks.settledCounts, FeedId: feedID, Timestamp: timestamp,
 	}}}

@@ -21,6 +21,8 @@
 package feed
 
 import (
+	"time"
+
 	"github.com/handoffdb/handoffdb/api"
 	"github.com/handoffdb/handoffdb/internal/protocol/format"
 	"github.com/handoffdb/handoffdb/internal/protocol/logpb"
@@ -37,6 +39,8 @@ type Registry struct {
 	LoopCount             int
 	servicesByPartitionID map[uint64]*Service
 	lags                  lagMeter
+	// formatVersionDeadline ends formatVersionTimeout for all later leaders too. It is 0 until a page has waited.
+	formatVersionDeadline time.Duration
 }
 
 // Dependencies are what a Service uses besides its Leadership.
