@@ -26,6 +26,6 @@ A serving leader no longer trusts the failure detector here. After a peer's rest
 
 **Cost.** A busy partition logs one more small entry per poll of the archive, which is once a second. An idle one logs as many as before. A check after a restart reads one or two more objects' worth of changes, and logs one entry in each partition. A piece costs two entries and a listing. Other feeds no longer log anything for rollbacks.
 
-**Not covered.** Before format version 5 [no fix is possible](partial-rollback-mixes-archive-histories.md). By reading, two cases remain: an upload that began before the rollback and completes after the check although its task was canceled, and a survivor's late entries before the feed's first checkpoint, in the first second of an archive or of version 5.
+**Not covered.** Before format version 5 [no fix is possible](partial-rollback-mixes-archive-histories.md). By reading, two cases remain: an upload that began before the rollback and completes after the check although its task was canceled, and a survivor's late entries before the feed's first checkpoint, in the first second of an archive or of version 5. The second is [closed](rollback-to-format-4-volumes-logs-no-fork.md) unless the survivor also fails before its fork (`TestKnownIssueForkBeforeFirstCheckpointFollowsEntriesOfFailedSurvivor`); its successor cannot tell the late entries from others. The first was not attempted and has no test: a destination has no way to fence a write that it has already received, so objects would need the fork in their names, which is a change of the stored format. Both are known issues.
 
 **Tests.** Both variants of `TestArchiveHasOneHistoryAfterRollbackWhileTimestampsAreAhead` in `e2e` restored the lost row before the fix. `TestRollbackHasForkWhileTimestampsAreAhead` was the known issue's test. `TestForkSeeds` has four planted bugs. `TestForkOfNextLeaderPrecedesEntriesOfSurvivor`, `TestPagesAndCheckpointsWaitForQuorumAfterRestart` and `TestBaseCopyRepeatsPieceThatPrecedesFork` cover the other rules.

@@ -18,8 +18,9 @@ const (
 	// quorumTimeout is how long pages wait for the proof that a restart has lost no commit.
 	quorumTimeout = 1500 * time.Millisecond
 	// formatVersionTimeout is how long pages wait for an activation of forks that the node's disk may have lost.
-	// It starts at the first read of an archive, which shows that the rest of the cluster is reachable.
-	formatVersionTimeout = 2500 * time.Millisecond
+	// It starts at the first read of an archive, which shows that the rest of the cluster is reachable,
+	// and ends before the archive takes the reading task for stalled.
+	formatVersionTimeout = 1500 * time.Millisecond
 )
 
 // forkState is a leader's view of the restarts. A rollback restarts a majority. A leader that was cut off or paused
