@@ -21,10 +21,12 @@ type instantNode struct {
 }
 
 func (n *instantNode) NewNetwork(*tls.Config) platform.Network { return n }
-func (n *instantNode) NewMailbox() platform.Mailbox            { return n }
-func (n *instantNode) SendOneWay(string, *api.Request)         {}
-func (n *instantNode) Wake()                                   {}
-func (n *instantNode) Close()                                  {}
+func (n *instantNode) GetProgress(string) int64                { return 0 }
+
+func (n *instantNode) NewMailbox() platform.Mailbox    { return n }
+func (n *instantNode) SendOneWay(string, *api.Request) {}
+func (n *instantNode) Wake()                           {}
+func (n *instantNode) Close()                          {}
 
 func (n *instantNode) PinCluster(_ context.Context, _ []string, expected api.ClusterIdentity) (*platform.ClusterPin, error) {
 	return platform.NewClusterPin(expected), nil
