@@ -438,9 +438,6 @@ func (b *Batch) handleDelivery(delivery platform.Delivery) {
 	if delivery.IsUnsent || delivery.Response.GetError().GetUnexecuted() {
 		call.unexecutedCount++
 	}
-	if delivery.Response != nil {
-		call.partition.link.Load().recordAnswer(record.nodeID)
-	}
 	if nodeTime := delivery.Response.GetWallTime(); nodeTime != 0 {
 		b.router.observeNodeTime(nodeTime, call.startTime)
 	}

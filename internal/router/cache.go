@@ -35,8 +35,6 @@ type partition struct {
 	// probedID is the replica that was probed last.
 	probedID    atomic.Uint64
 	unreachable unreachableReplica
-	// link is that of the last leader that was silent for long, or nil.
-	link atomic.Pointer[linkState]
 	// cutLeader is the leader that a follower has named while the link to it was cut.
 	cutLeader      unreachableReplica
 	outage         outage

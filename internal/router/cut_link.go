@@ -49,35 +49,25 @@ type linkMonitor struct {
 }
 
 type linkState struct {
-	nodeID uint64
-	// hasAnswered is set by an answer to any call of a partition that has reported the link.
-	hasAnswered      atomic.Bool
+	nodeID           uint64
 	isRunning, isCut bool
 	// reportTime is that of the last report of a waiting call. None starts the task before nextCheckTime.
 	reportTime, nextCheckTime time.Duration
-	// roundTrip is that of the node's last answered ping.
-	roundTrip time.Duration
 	// reporters holds the partitions whose calls are woken if the link is cut.
 	reporters []*partition
 }
 
-// recordAnswer is on the path of every call. l may be nil.
-func (l *linkState) recordAnswer(nodeID uint64) {
-	if l != nil && l.nodeID == nodeID && !l.hasAnswered.Load() {
-		l.hasAnswered.Store(true)
-	}
-}
-
+// recordRoundTripLocked lets half of the slowest round trip renew it, so that a distant node leaves no gaps.
 func (m *linkMonitor) recordRoundTripLocked(roundTrip, now time.Duration) {
-	if roundTrip >= m.slowRoundTrip || now >= m.slowEndTime {
+	if roundTrip >= m.slowRoundTrip/2 || now >= m.slowEndTime {
 		m.slowRoundTrip, m.slowEndTime = roundTrip, now+roundTrip+slowRoundTripLifetime
 	}
 }
 
-func (m *linkMonitor) getPingTimeout(link *linkState) time.Duration {
+func (m *linkMonitor) getPingTimeout(roundTrip time.Duration) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return minPingTimeout + pingTimeoutRoundTrips*max(m.slowRoundTrip, link.roundTrip)
+	return minPingTimeout + pingTimeoutRoundTrips*max(m.slowRoundTrip, roundTrip)
 }
 
 func (m *linkMonitor) isCut(nodeID uint64) bool {
@@ -118,7 +108,6 @@ func (r *Router) reportSilentLeader(p *partition, leaderID uint64, followerRound
 		r.links.byNodeID[leaderID] = link
 	}
 	r.links.recordRoundTripLocked(followerRoundTrip, now)
-	p.link.Store(link)
 	if link.reportTime = now; !link.isRunning && now >= link.nextCheckTime {
 		link.isRunning = true
 		r.platform.Go(func() { r.monitorLink(link) })
@@ -128,36 +117,39 @@ func (r *Router) reportSilentLeader(p *partition, leaderID uint64, followerRound
 	}
 }
 
-// monitorLink runs until the node answers within the timeout, or no call has waited for cutRetention.
-// A late answer is followed by another measurement, since its round trip includes the cut.
+// monitorLink runs until the node answers, or no call has waited for cutRetention. A slow answer
+// may have waited for the end of a cut, so it counts as a round trip only as far as a second one confirms it.
 func (r *Router) monitorLink(link *linkState) {
-	for wasCut := true; wasCut; {
-		link.roundTrip = r.measureRoundTrip(link)
-		wasCut = r.links.isCut(link.nodeID) && link.roundTrip != 0
-		r.links.setCut(link, false)
+	roundTrip := r.measureRoundTrip(link, 0)
+	if roundTrip >= minPingTimeout/pingsPerTimeout {
+		roundTrip = min(roundTrip, r.measureRoundTrip(link, roundTrip))
 	}
 	now := r.platform.GetMonotonicTime()
 	r.links.mutex.Lock()
 	defer r.links.mutex.Unlock()
-	r.links.recordRoundTripLocked(link.roundTrip, now)
+	r.links.recordRoundTripLocked(roundTrip, now)
 	link.isRunning, link.nextCheckTime = false, now+probeDelay/2
 }
 
-// measureRoundTrip pings a node until it answers, and marks link as cut after the timeout. It returns 0 if it gives up.
-// Every second ping uses the connection of the renewals, since large messages or an overload can block the other.
-func (r *Router) measureRoundTrip(link *linkState) time.Duration {
+// measureRoundTrip pings a node until it answers, and marks link as cut after the timeout for expectedRoundTrip. It returns 0
+// if it gives up. Every second ping uses the connection of the renewals, since an overloaded node may not read the other.
+func (r *Router) measureRoundTrip(link *linkState, expectedRoundTrip time.Duration) time.Duration {
 	mailbox := r.network.NewMailbox()
 	defer mailbox.Close()
+	defer r.links.setCut(link, false)
+	var previousProgress int64
 	// The silence adds up the intervals of the pings, so a pause of this process does not count.
 	for pingCount, silence := 0, time.Duration(0); r.isLinkAwaited(link); pingCount++ {
-		interval := r.links.getPingTimeout(link) / pingsPerTimeout
-		if link.hasAnswered.Swap(false) {
+		address, interval := r.cache.getAddress(link.nodeID), r.links.getPingTimeout(expectedRoundTrip)/pingsPerTimeout
+		progress := r.network.GetProgress(address)
+		if progress > previousProgress {
 			silence = 0
 		} else if silence.Round(interval) >= pingsPerTimeout*interval {
 			r.links.setCut(link, true)
 		}
+		previousProgress = progress
 		now := r.platform.GetMonotonicTime()
-		if address := r.cache.getAddress(link.nodeID); address != "" {
+		if address != "" {
 			mailbox.Send(address, uint64(now), newRoutesRequest(&api.GetRoutes{PartitionId: api.MetadataPartitionID, UsesDedicatedConnection: pingCount%2 == 1}))
 		}
 		for endTime := now + interval; now < endTime && r.background.Err() == nil; {

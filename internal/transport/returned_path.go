@@ -22,10 +22,21 @@ const (
 
 // IsBackingOff reports whether several retransmissions in a row are unacknowledged. The kernel of
 // a paused or overloaded node still acknowledges. It is false on other systems than Linux.
-func (c *Conn) IsBackingOff() bool {
-	count := 0
-	_ = c.socket.raw.Control(func(descriptor uintptr) { count = getRetransmissionCount(descriptor) }) // It fails once c is closed.
-	return count >= minBackoffCount
+func (c *Conn) IsBackingOff() bool { return c.readSendState().retransmissionCount >= minBackoffCount }
+
+// GetAcknowledgedBytes returns how many bytes the other end's kernel has received, or 0 on other systems than Linux.
+func (c *Conn) GetAcknowledgedBytes() int64 { return c.readSendState().acknowledgedBytes }
+
+// sendState is what the kernel reports about a socket's output.
+type sendState struct {
+	// retransmissionCount is the number of timeouts since the last acknowledgement.
+	retransmissionCount int
+	acknowledgedBytes   int64
+}
+
+func (c *Conn) readSendState() (state sendState) {
+	_ = c.socket.raw.Control(func(descriptor uintptr) { state = getSendState(descriptor) }) // It fails once c is closed.
+	return state
 }
 
 // WaitForPath reports whether a new connection to the same address has succeeded while c is

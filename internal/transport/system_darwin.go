@@ -21,6 +21,6 @@ func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(math.Ceil(timeout.Seconds())))
 }
 
-func getRetransmissionCount(uintptr) int { return 0 }
+func getSendState(uintptr) sendState { return sendState{} }
 
 func setQuickAcknowledgement(uintptr, bool) {}

@@ -33,13 +33,13 @@ func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
-// getRetransmissionCount returns the number of retransmission timeouts since the last acknowledgement, or 0 after an error.
-func getRetransmissionCount(descriptor uintptr) int {
+// getSendState returns the zero value after an error.
+func getSendState(descriptor uintptr) sendState {
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return sendState{}
 	}
-	return int(info.Retransmits)
+	return sendState{int(info.Retransmits), int64(info.Bytes_acked)}
 }
 
 // setQuickAcknowledgement with isQuick sends a pending acknowledgement. Without, it makes the connection interactive.

@@ -23,6 +23,6 @@ func setUserTimeout(descriptor uintptr, timeout time.Duration) error {
 	return windows.SetsockoptInt(windows.Handle(descriptor), windows.IPPROTO_TCP, windows.TCP_MAXRT, int(math.Ceil(timeout.Seconds())))
 }
 
-func getRetransmissionCount(uintptr) int { return 0 }
+func getSendState(uintptr) sendState { return sendState{} }
 
 func setQuickAcknowledgement(uintptr, bool) {}

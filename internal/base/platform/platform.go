@@ -49,6 +49,9 @@ type Network interface {
 	// SendOneWay sends request with Request.id 0. It does not block or retain
 	// request, and the request may be lost.
 	SendOneWay(address string, request *api.Request)
+	// GetProgress returns a number that rises while bytes arrive from address, or those of a large
+	// request arrive there. It may fall otherwise.
+	GetProgress(address string) int64
 	// Close transmits the buffered requests and closes the connections. Later
 	// requests fail.
 	Close()

@@ -23,6 +23,8 @@ const (
 	silenceTimeout = 10 * time.Second
 	// minBytesPerSecond extends silenceTimeout for a large request that precedes the ping.
 	minBytesPerSecond = 64 << 10
+	// uploadProgressBytes is the part of a large request that counts as progress.
+	uploadProgressBytes = 4 << 10
 )
 
 // silenceState belongs to the task of watchSilence.
@@ -58,6 +60,26 @@ func (n *network) listConnections() []*connection {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return slices.Collect(maps.Values(n.connections))
+}
+
+func (n *network) GetProgress(address string) int64 {
+	n.mutex.RLock()
+	c := n.connections[connectionKey{address: address}]
+	n.mutex.RUnlock()
+	if c == nil {
+		return 0
+	}
+	c.mutex.Lock()
+	conn, hasLargeRequest := c.conn, c.largestUnreadBytes > 0
+	c.mutex.Unlock()
+	switch {
+	case conn == nil:
+		return 0
+	case hasLargeRequest:
+		// The unit exceeds the pings, which a proxy may acknowledge during a cut.
+		return getReadBytes(conn) + conn.GetAcknowledgedBytes()/uploadProgressBytes
+	}
+	return getReadBytes(conn)
 }
 
 func (c *connection) awaitsResponse() bool {

@@ -48,6 +48,10 @@ func (n proxiedNetwork) SendOneWay(address string, request *api.Request) {
 	n.Network.SendOneWay(n.translateAddress(address), request)
 }
 
+func (n proxiedNetwork) GetProgress(address string) int64 {
+	return n.Network.GetProgress(n.translateAddress(address))
+}
+
 type proxiedMailbox struct {
 	platform.Mailbox
 	proxyAddresses

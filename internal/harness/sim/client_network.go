@@ -26,6 +26,8 @@ type ClientNetwork struct {
 	// calls holds the unanswered requests of open mailboxes, in ID order.
 	calls    []call
 	isClosed bool
+	// responseCounts holds the number of delivered responses by node ID.
+	responseCounts map[uint64]int64
 	// replayFilters outlast a restart, since a real connection refuses the IDs of an earlier one.
 	replayFilters map[*Machine]transport.ReplayFilter
 }
@@ -44,6 +46,13 @@ func (n *ClientNetwork) SendOneWay(address string, request *api.Request) {
 		request.Id = 0
 		n.sendRequest(n.Host.machinesByAddress[address], request)
 	}
+}
+
+func (n *ClientNetwork) GetProgress(address string) int64 {
+	if target := n.Host.machinesByAddress[address]; target != nil {
+		return n.responseCounts[target.ID]
+	}
+	return 0
 }
 
 func (n *ClientNetwork) Close() {
@@ -98,7 +107,12 @@ func (n *ClientNetwork) completeCalls(delivery platform.Delivery, matches func(c
 		if n.Host.trace != nil {
 			n.Host.writeTrace("receive n%d->%s request %d, error %v", c.nodeID, formatEndpoint(n.Host.ID), c.requestID, delivery.Err)
 		}
-		delivery.Tag = c.tag
+		if n.responseCounts == nil {
+			n.responseCounts = map[uint64]int64{}
+		}
+		if delivery.Tag = c.tag; delivery.Response != nil {
+			n.responseCounts[c.nodeID]++
+		}
 		c.mailbox.deliveries = append(c.mailbox.deliveries, delivery)
 		n.Host.endWait(c.mailbox.wait)
 		return true

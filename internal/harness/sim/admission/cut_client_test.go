@@ -91,6 +91,28 @@ func TestCutAbortsOnlyExpiringTransactionWithLocksOnOtherNodes(t *testing.T) {
 	})
 }
 
+func TestShortCutDoesNotDelayDetectionOfNextOne(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		separateLeaders(s)
+		remote := newRemoteStream(s, 1)
+		payDuringCut := func(duration time.Duration) (hasEnded bool) {
+			cut := cutClientLink(s, remote.host)
+			payment := remote.host.StartTask(func() error {
+				return remote.incrementValues(remote.host.NewTimeoutContext(time.Minute), remote.store.Begin(), [][]byte{[]byte("a"), []byte("y")})
+			})
+			s.SleepFor(duration)
+			defer s.Network.RemoveFilter(cut)
+			return payment.IsDone
+		}
+		remote.startRemotePayment()
+		remote.requireCommits(0)
+		s.Require(!payDuringCut(1500*time.Millisecond), "the transaction has ended during a cut of 1.5s")
+		s.SleepFor(time.Second)
+		s.Require(payDuringCut(2*time.Second), "the transaction is open 2s after the second cut")
+	})
+}
+
 func TestCommitThatYieldsToCutReportsTimeout(t *testing.T) {
 	t.Parallel()
 	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
