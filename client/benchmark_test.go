@@ -76,3 +76,5 @@ func BenchmarkPayment(b *testing.B) {
 		}
 	}
 }
+
+func (*instantNode) IsLosingPackets(string) bool { return false }
