@@ -39,6 +39,7 @@ type LockHolder interface {
 }
 
 // linkMonitor tells a cut link from a leader whose requests wait for locks or in queues, by pings that need neither.
+// An overload of either side can delay those without a bound, so a cut also needs the evidence of lost packets.
 type linkMonitor struct {
 	cutCount atomic.Int32
 
@@ -144,7 +145,7 @@ func (r *Router) measureRoundTrip(link *linkState, expectedRoundTrip time.Durati
 		progress := r.network.GetProgress(address)
 		if progress > previousProgress {
 			silence = 0
-		} else if silence.Round(interval) >= pingsPerTimeout*interval {
+		} else if silence.Round(interval) >= pingsPerTimeout*interval && r.network.IsLosingPackets(address) {
 			r.links.setCut(link, true)
 		}
 		previousProgress = progress

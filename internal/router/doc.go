@@ -28,8 +28,8 @@
 // every 100 ms, and then wakes the calls 4 ms apart.
 //
 // If a follower names a leader that has been silent for 800 ms, one task pings that node. Without an answer
-// for a second plus four round trips, its link counts as cut. Transactions then wait before they send
-// anything that involves its partitions, and the calls of those that hold locks on other nodes end.
+// for a second plus four round trips, its link counts as cut if TCP is retransmitting. Transactions then wait before
+// they send anything that involves its partitions, and the calls of those that hold locks on other nodes end.
 //
 // # Overload
 //

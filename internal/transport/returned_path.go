@@ -24,6 +24,11 @@ const (
 // a paused or overloaded node still acknowledges. It is false on other systems than Linux.
 func (c *Conn) IsBackingOff() bool { return c.readSendState().retransmissionCount >= minBackoffCount }
 
+// IsLosingPackets is IsBackingOff from one retransmission earlier.
+func (c *Conn) IsLosingPackets() bool {
+	return c.readSendState().retransmissionCount >= minBackoffCount-1
+}
+
 // GetAcknowledgedBytes returns how many bytes the other end's kernel has received, or 0 on other systems than Linux.
 func (c *Conn) GetAcknowledgedBytes() int64 { return c.readSendState().acknowledgedBytes }
 

@@ -52,6 +52,9 @@ type Network interface {
 	// GetProgress returns a number that rises while bytes arrive from address, or those of a large
 	// request arrive there. It may fall otherwise.
 	GetProgress(address string) int64
+	// IsLosingPackets reports whether the machine at address has stopped acknowledging an established
+	// connection. That of an overloaded or paused node has not. It is false if that is unknown.
+	IsLosingPackets(address string) bool
 	// Close transmits the buffered requests and closes the connections. Later
 	// requests fail.
 	Close()

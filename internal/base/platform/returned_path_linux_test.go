@@ -22,6 +22,28 @@ func dropPackets(t *testing.T, socket syscall.Conn) {
 	}))
 }
 
+func TestOnlyUnacknowledgedConnectionIsLosingPackets(t *testing.T) {
+	t.Parallel()
+	listener, network := listenOnLoopback(t), newNetwork(nil)
+	defer network.Close()
+	address, mailbox := listener.Addr().String(), network.NewMailbox()
+	defer mailbox.Close()
+	mailbox.Send(address, 1, &api.Request{})
+	tcp, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	conn, err := (&transport.Acceptor{Local: transport.Identity{ClusterID: "first"}}).Accept(t.Context(), tcp)
+	require.NoError(t, err)
+	defer conn.Close()
+	isLosingPackets := func() bool { return network.IsLosingPackets(address) }
+	require.Never(t, isLosingPackets, 1500*time.Millisecond, 50*time.Millisecond)
+
+	dropPackets(t, tcp)
+	// Without a listener, the connection is not replaced.
+	require.NoError(t, listener.Close())
+	mailbox.Send(address, 2, &api.Request{})
+	require.Eventually(t, isLosingPackets, testTimeout, 50*time.Millisecond)
+}
+
 // The accepted socket stays cut, which stands for a long interval until the next retransmission.
 func TestRetransmittingConnectionIsReplacedOnceNewOneSucceeds(t *testing.T) {
 	t.Parallel()

@@ -62,24 +62,34 @@ func (n *network) listConnections() []*connection {
 	return slices.Collect(maps.Values(n.connections))
 }
 
-func (n *network) GetProgress(address string) int64 {
+// findConn returns the ordinary connection to address, or nil before its dial has succeeded.
+func (n *network) findConn(address string) (conn *transport.Conn, hasLargeRequest bool) {
 	n.mutex.RLock()
 	c := n.connections[connectionKey{address: address}]
 	n.mutex.RUnlock()
 	if c == nil {
-		return 0
+		return nil, false
 	}
 	c.mutex.Lock()
-	conn, hasLargeRequest := c.conn, c.largestUnreadBytes > 0
-	c.mutex.Unlock()
-	switch {
+	defer c.mutex.Unlock()
+	return c.conn, c.largestUnreadBytes > 0
+}
+
+func (n *network) IsLosingPackets(address string) bool {
+	conn, _ := n.findConn(address)
+	return conn != nil && conn.IsLosingPackets()
+}
+
+func (n *network) GetProgress(address string) int64 {
+	switch conn, hasLargeRequest := n.findConn(address); {
 	case conn == nil:
 		return 0
 	case hasLargeRequest:
 		// The unit exceeds the pings, which a proxy may acknowledge during a cut.
 		return getReadBytes(conn) + conn.GetAcknowledgedBytes()/uploadProgressBytes
+	default:
+		return getReadBytes(conn)
 	}
-	return getReadBytes(conn)
 }
 
 func (c *connection) awaitsResponse() bool {

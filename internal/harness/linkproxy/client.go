@@ -52,6 +52,10 @@ func (n proxiedNetwork) GetProgress(address string) int64 {
 	return n.Network.GetProgress(n.translateAddress(address))
 }
 
+func (n proxiedNetwork) IsLosingPackets(address string) bool {
+	return n.Network.IsLosingPackets(n.translateAddress(address))
+}
+
 type proxiedMailbox struct {
 	platform.Mailbox
 	proxyAddresses

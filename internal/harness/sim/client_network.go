@@ -55,6 +55,13 @@ func (n *ClientNetwork) GetProgress(address string) int64 {
 	return 0
 }
 
+// IsLosingPackets reports whether a filter blocks packets without a message, in either direction.
+func (n *ClientNetwork) IsLosingPackets(address string) bool {
+	target := n.Host.machinesByAddress[address]
+	isBlocked := func(route Link) bool { return n.Host.Network.newPacket(route, nil, nil).blocker != nil }
+	return target != nil && (isBlocked(Link{From: n.Host.ID, To: target.ID}) || isBlocked(Link{From: target.ID, To: n.Host.ID}))
+}
+
 func (n *ClientNetwork) Close() {
 	n.isClosed = true
 	n.completeCalls(platform.Delivery{Err: errNetworkClosed}, func(call) bool { return true })

@@ -141,6 +141,8 @@ func (s *Script) PinCluster(_ context.Context, _ []string, expected api.ClusterI
 
 func (s *Script) Close() {}
 
+func (s *Script) IsLosingPackets(string) bool { return false }
+
 func (s *Script) GetProgress(string) int64 { return 0 }
 
 func (s *Script) NewMailbox() platform.Mailbox {

@@ -113,6 +113,26 @@ func TestShortCutDoesNotDelayDetectionOfNextOne(t *testing.T) {
 	})
 }
 
+func TestOverloadedLeaderIsNotCutOff(t *testing.T) {
+	t.Parallel()
+	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
+		separateLeaders(s)
+		remote := newRemoteStream(s, 1)
+		remote.startRemotePayment()
+		remote.requireCommits(0)
+		// The node reads none of this client's requests, but its kernel acknowledges them.
+		pause := s.Network.AddFilter(true, func(p *sim.Packet) bool {
+			return p.From == remote.host.ID && p.To == separatedNodeID && p.Message != nil
+		})
+		payment := remote.host.StartTask(func() error {
+			return remote.incrementValues(remote.host.NewTimeoutContext(time.Minute), remote.store.Begin(), [][]byte{[]byte("a"), []byte("y")})
+		})
+		s.SleepFor(5 * time.Second)
+		s.Network.RemoveFilter(pause)
+		s.RequireSuccess("commit after the overload", s.WaitForTask("the payment", payment))
+	})
+}
+
 func TestCommitThatYieldsToCutReportsTimeout(t *testing.T) {
 	t.Parallel()
 	sim.RunScript(t, sim.NewScriptConfig(), func(s *sim.Script) {
