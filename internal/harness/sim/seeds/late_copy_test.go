@@ -189,6 +189,7 @@ func (r *lateCopyRun) sendOtherRequests() {
 		{PartitionId: 1, Body: &api.Request_AcquirePermits{AcquirePermits: &api.AcquirePermits{Count: 1}}},
 		{PartitionId: 1, Body: &api.Request_KeepAlive{KeepAlive: &api.KeepAlive{}}},
 		{PartitionId: 1, Body: &api.Request_ResolveAbsent{ResolveAbsent: &api.ResolveAbsent{}}},
+		{PartitionId: 1, Body: &api.Request_CheckForks{CheckForks: &api.CheckForks{FeedId: 1, CheckedIds: []uint64{1}}}},
 		{Body: &api.Request_AbandonVoters{AbandonVoters: &api.AbandonVoters{}}},
 		{Body: &api.Request_AcceptLoss{AcceptLoss: &api.AcceptLoss{}}},
 		{Body: &api.Request_Announce{Announce: &api.Announce{}}},
