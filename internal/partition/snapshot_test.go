@@ -46,6 +46,7 @@ func (n *testNode) GetDiskState() api.DiskState            { return api.DiskStat
 func (n *testNode) GetFreeDiskBytes() uint64               { return 0 }
 func (n *testNode) SetAddress(uint64, string)              {}
 func (n *testNode) GetSender(uint64, env.Class) env.Sender { return n }
+func (n *testNode) GetRoundTrip(uint64) time.Duration      { return 0 }
 func (n *testNode) Send(proto.Message)                     {}
 func (n *testNode) Flush()                                 {}
 func (n *testNode) GetPosition() uint64                    { return uint64(len(n.records)) }
