@@ -131,6 +131,7 @@ func New(config Config, environment nodeenv.Environment) (*Node, error) {
 	n.publishClusterTag()
 	n.isDrained = storage.LoadDraining(n.Engine)
 	n.detector = liveness.NewDetector(n.id, n.Runtime.GetRandom()|1, config.Settings.DeadTimeout, n.sendPing)
+	n.detector.GetHandshakeRoundTrip = n.Network.GetRoundTrip
 	n.drainFence.version = n.detector.Self.Incarnation >> 1
 	n.ranker = preference.NewRanker(n.directory)
 	n.loop.Post(n.tick)

@@ -4,6 +4,8 @@
 package env
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/handoffdb/handoffdb/api"
@@ -61,6 +63,9 @@ type Network interface {
 	// GetSender returns the sender of *peerpb.PeerMessage to another node. It
 	// returns the same comparable value for the same arguments.
 	GetSender(nodeID uint64, class Class) Sender
+	// GetRoundTrip returns the duration of the last handshake with a peer, which is
+	// at least one round trip, or 0 if there was none.
+	GetRoundTrip(nodeID uint64) time.Duration
 }
 
 // Handler receives a node's input. Its methods do not block.

@@ -25,6 +25,14 @@ const (
 	// maxUsualRoundTrip is the part of echoTimeout that the round trip may take. The rest of a longer
 	// one, up to maxRoundTrip, does not count towards an echo's age once it has lasted.
 	maxUsualRoundTrip, maxRoundTrip = echoTimeout - minSilenceTimeout, 10 * time.Second
+	// minConnectTimeout is the time for a first dial and its handshake, which take three round trips with TLS.
+	minConnectTimeout = 1200 * time.Millisecond
+	// connectRoundTripCount extends that timeout once a handshake has measured the round trip. It covers
+	// both nodes' dials and handshakes, one after the other, and the exchange of echoes.
+	connectRoundTripCount = 8
+	// refusedConnectTimeout replaces that timeout after a refusal. Nodes that start together refuse each
+	// other's first dials, and each change of the view makes all recovering replicas repeat their probes.
+	refusedConnectTimeout = 150 * time.Millisecond
 	// lateTickDelay is the gap between ticks that shows that this process was
 	// paused or starved. Silence during such a gap is not held against peers.
 	lateTickDelay = 250 * time.Millisecond
@@ -51,10 +59,13 @@ type peerState struct {
 	disconnectTime time.Duration
 	// isConnectionClosed is set from a disconnect until the next ping.
 	isConnectionClosed bool
-	isReachable        bool
-	healthyTime        time.Duration
-	isMonitored        bool
-	replyDeadline      time.Duration
+	// isConnecting is Peer.IsConnecting. It has been set at connectTime, plus any later pause of this process.
+	isConnecting  bool
+	connectTime   time.Duration
+	isReachable   bool
+	healthyTime   time.Duration
+	isMonitored   bool
+	replyDeadline time.Duration
 }
 
 // Detector tracks the peers of one node.
@@ -64,6 +75,8 @@ type Detector struct {
 
 	// Self is this node's own state. The caller keeps IsDraining, IsStopping and DiskState current.
 	Self Peer
+	// GetHandshakeRoundTrip is env.Network.GetRoundTrip. By default, no round trip is known before the first echo.
+	GetHandshakeRoundTrip func(nodeID uint64) time.Duration
 
 	nodeID      uint64
 	deadTimeout time.Duration
@@ -81,12 +94,13 @@ func NewDetector(nodeID, incarnation uint64, deadTimeout time.Duration, send fun
 	return &Detector{
 		Self:   Peer{Incarnation: incarnation, IsReachable: true, Timings: &Timings{}},
 		nodeID: nodeID, deadTimeout: deadTimeout, send: send, peers: make(map[uint64]*peerState),
+		GetHandshakeRoundTrip: func(uint64) time.Duration { return 0 },
 	}
 }
 
 func (d *Detector) getPeer(nodeID uint64, now time.Duration) *peerState {
 	if d.peers[nodeID] == nil {
-		d.peers[nodeID] = &peerState{healthyTime: now, echoTime: -1, disconnectTime: -1}
+		d.peers[nodeID] = &peerState{healthyTime: now, echoTime: -1, disconnectTime: -1, isConnecting: true, connectTime: now}
 	}
 	return d.peers[nodeID]
 }
@@ -115,6 +129,10 @@ func (d *Detector) Tick(progress Progress, now time.Duration) {
 			peer.echoTime = min(peer.echoTime+gap, now)
 			peer.silenceTime = min(peer.silenceTime+gap, now)
 			peer.healthyTime = min(peer.healthyTime+gap, now)
+			peer.connectTime = min(peer.connectTime+gap, now)
+		}
+		if peer.isConnecting && now-peer.connectTime >= d.getConnectTimeout(id) {
+			peer.isConnecting = false
 		}
 		if now-peer.echoTime >= echoTimeout+peer.getBatchDelay() || now >= d.getSilenceDeadline(peer) {
 			peer.isReachable = false
@@ -134,6 +152,13 @@ func (d *Detector) Tick(progress Progress, now time.Duration) {
 func (d *Detector) PlanNextTick(wallTime int64) time.Duration {
 	d.tickAdvance = min(time.Duration(uint64(wallTime)%uint64(PingInterval)), maxTickAdvance)
 	return PingInterval - d.tickAdvance
+}
+
+func (d *Detector) getConnectTimeout(nodeID uint64) time.Duration {
+	if d.peers[nodeID].isConnectionClosed {
+		return refusedConnectTimeout
+	}
+	return minConnectTimeout + connectRoundTripCount*d.GetHandshakeRoundTrip(nodeID)
 }
 
 func (d *Detector) getSilenceDeadline(peer *peerState) time.Duration {
@@ -208,13 +233,16 @@ func (d *Detector) HandlePing(nodeID uint64, ping *peerpb.Ping, now time.Duratio
 	wasReachable := peer.isReachable && !isNewProcess
 	peer.last, peer.receiveTime, peer.silenceTime, peer.isReachable = ping, now, now, wasReachable
 	peer.isConnectionClosed = false
+	if isNewProcess {
+		peer.isConnecting, peer.connectTime = true, now
+	}
 	if ping.Monitoring {
 		peer.replyDeadline = now + replyDuration
 	}
 	if ping.EchoIncarnation == d.Self.Incarnation && time.Duration(ping.EchoTime) > peer.disconnectTime && peer.recordEcho(ping, now) {
 		// The echo of a returning peer is as old as its absence. It gets a whole timeout
 		// for a newer one, or it would be suspected just after it has accepted leaders.
-		if peer.isReachable = true; isAfterSilence || !wasReachable {
+		if peer.isReachable, peer.isConnecting = true, false; isAfterSilence || !wasReachable {
 			peer.echoTime = now
 		}
 	}
@@ -263,7 +291,7 @@ func (d *Detector) HandleDisconnect(nodeID uint64, now time.Duration) {
 
 func (d *Detector) evaluatePeer(peer *peerState, now time.Duration) Peer {
 	result := Peer{
-		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable,
+		Incarnation: peer.last.GetIncarnation(), IsReachable: peer.isReachable, IsConnecting: peer.isConnecting,
 		DiskState: peer.last.GetDiskState(), IsDraining: peer.last.GetDraining(), IsStopping: peer.last.GetStopping(), IsDegraded: peer.last.GetDegraded(),
 		IsCongested: peer.last.GetCongested(),
 	}

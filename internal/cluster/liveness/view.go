@@ -9,6 +9,9 @@ type Peer struct {
 	Incarnation uint64
 	// IsReachable is set while pings get through in both directions.
 	IsReachable bool
+	// IsConnecting is set while a newly monitored peer, or a new process of a peer, has not yet been reachable, and
+	// has neither refused a connection nor exceeded its connect timeout. It may be running and reachable.
+	IsConnecting bool
 	// IsStalled is set while the peer reports that its disk or a loop makes no progress.
 	IsStalled bool
 	// IsDegraded is set while the peer reports that its CPU, disk or links are much
@@ -44,6 +47,9 @@ func (p Peer) IsProcessConnected(incarnation uint64) bool {
 // IsHealthy reports whether the peer can replicate and lead.
 func (p Peer) IsHealthy() bool { return p.IsReachable && !p.IsStalled }
 
+// MayBeHealthy reports whether the peer is healthy, or has had no time to show that.
+func (p Peer) MayBeHealthy() bool { return p.IsHealthy() || p.IsConnecting }
+
 // AcceptsLeaders reports whether leadership may move to the peer.
 func (p Peer) AcceptsLeaders() bool { return p.IsHealthy() && !p.IsDraining && !p.IsDiskFull() }
 
@@ -58,6 +64,16 @@ func (p Peer) IsDiskExhausted() bool { return p.DiskState == api.DiskState_DISK_
 
 // View maps node IDs, this node's included, to their state. It is immutable.
 type View map[uint64]Peer
+
+// ListConnectingPeers returns the peers with IsConnecting, in any order.
+func (v View) ListConnectingPeers() (nodeIDs []uint64) {
+	for id, peer := range v {
+		if peer.IsConnecting {
+			nodeIDs = append(nodeIDs, id)
+		}
+	}
+	return nodeIDs
+}
 
 // CanReachMajority reports whether a quorum of partition is reachable.
 func (v View) CanReachMajority(partition *api.Descriptor) bool {

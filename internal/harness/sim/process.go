@@ -121,6 +121,9 @@ func (p *Process) SetAddress(nodeID uint64, address string) {
 	}
 }
 
+// GetRoundTrip implements env.Network. A simulated connection has no handshake.
+func (p *Process) GetRoundTrip(uint64) time.Duration { return 0 }
+
 func (p *Process) GetSender(nodeID uint64, class env.Class) env.Sender {
 	route := Link{p.machine.ID, nodeID, class}
 	if p.peerSenders[route] == nil {

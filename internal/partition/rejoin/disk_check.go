@@ -245,9 +245,7 @@ func (m *Machine) awaitOwnCheck(logs map[uint64]*api.RecoveryReply) (isWaiting b
 	if m.HasLostData() {
 		return false
 	}
-	// No peer is healthy at a start.
-	view, isStarting := m.service.GetView(), m.recovery.tickCount < omitUnhealthyTickCount
-	nodeID, isPending := m.service.DiskCheck.findPendingNode(func(id uint64) bool { return logs[id] != nil || view[id].IsHealthy() || isStarting })
+	nodeID, isPending := m.service.DiskCheck.findPendingNode(func(id uint64) bool { return logs[id] != nil || !m.isAbsent(id) })
 	m.advanceAfterAnswers(nodeID)
 	return isPending
 }

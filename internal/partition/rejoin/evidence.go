@@ -12,9 +12,17 @@ import (
 const (
 	// gossipTimeout covers a running node's next ping to a dead peer, and the pull of its directory.
 	gossipTimeout = time.Second
-	// learnerTimeout bounds the wait for a healthy learner.
-	learnerTimeout = 5 * time.Second
+	// evidenceTimeout bounds the wait for a healthy learner, and for peers that are connecting.
+	evidenceTimeout = 5 * time.Second
 )
+
+// evidenceWait is the state of awaitEvidence.
+type evidenceWait struct {
+	// startTime is when the wait began, or 0. gossipStartTime is that, or when the last of connectingIDs became healthy.
+	startTime, gossipStartTime time.Duration
+	// connectingIDs are the peers that were connecting at the last call.
+	connectingIDs []uint64
+}
 
 // awaitEvidence requires the replies of the first round. It reports whether the recovery must still
 // wait, and which learners have not answered. Three intact voters without learners do not wait.
@@ -30,13 +38,15 @@ func (m *Machine) awaitEvidence() (learnerIDs []uint64, isWaiting bool) {
 	if len(newest.Voters) == 1 || !hasLostData && len(newest.Learners) == 0 {
 		return nil, false
 	}
-	if m.recovery.evidenceStartTime == 0 {
-		m.recovery.evidenceStartTime = m.service.Loop.Now()
+	wait, view, now := &m.recovery.evidenceWait, m.service.GetView(), m.service.Loop.Now()
+	isHealthy := func(id uint64) bool { return view[id].IsHealthy() }
+	if wait.startTime == 0 {
+		wait.startTime, wait.gossipStartTime = now, now
+	} else if slices.ContainsFunc(wait.connectingIDs, isHealthy) {
+		wait.gossipStartTime = now
 	}
+	wait.connectingIDs = view.ListConnectingPeers()
 	learnerIDs = slices.DeleteFunc(slices.Clone(newest.Learners), func(id uint64) bool { return logs[id] != nil })
-	timeout := gossipTimeout
-	if slices.ContainsFunc(learnerIDs, func(id uint64) bool { return m.service.GetView()[id].IsHealthy() }) {
-		timeout = learnerTimeout
-	}
-	return learnerIDs, m.service.Loop.Now()-m.recovery.evidenceStartTime < timeout
+	mayGetEvidence := now-wait.gossipStartTime < gossipTimeout || wait.connectingIDs != nil || slices.ContainsFunc(learnerIDs, isHealthy)
+	return learnerIDs, mayGetEvidence && now-wait.startTime < evidenceTimeout
 }

@@ -6,12 +6,18 @@ import (
 	"github.com/handoffdb/handoffdb/api"
 )
 
-// A recovery prefers the replies of all voters, which can reveal a second old disk. These are the
-// ages from which it omits an unhealthy voter, and any voter. No peer is healthy at a start.
+// A recovery prefers the replies of all voters, which can reveal a second old disk.
 const (
+	// omitUnhealthyTickCount is the age from which it omits an absent node. Until then, the view may lack that node.
 	omitUnhealthyTickCount = 3
-	omitHealthyTickCount   = 20
+	// omitHealthyTickCount is the time for which it waits for a healthy voter, once that has connected.
+	omitHealthyTickCount = 20
 )
+
+// isAbsent reports whether the recovery may do without the evidence of nodeID. A peer that is still connecting is not absent.
+func (m *Machine) isAbsent(nodeID uint64) bool {
+	return m.recovery.tickCount >= omitUnhealthyTickCount && !m.service.GetView()[nodeID].MayBeHealthy()
+}
 
 func (m *Machine) allowsOmission() bool {
 	return m.service.Directory.GetPolicy().AllowsOmission(m.partitionID)
@@ -35,11 +41,10 @@ func (m *Machine) hasQuorumWithout(unansweredIDs []uint64) bool {
 	if len(unansweredIDs) != 1 || !m.canOmitNode(unansweredIDs[0]) {
 		return false
 	}
-	minTickCount := omitUnhealthyTickCount
-	if m.service.GetView()[unansweredIDs[0]].IsHealthy() {
-		minTickCount = omitHealthyTickCount
+	if m.service.GetView()[unansweredIDs[0]].IsConnecting {
+		m.recovery.connectingTickCount = m.recovery.tickCount
 	}
-	return m.recovery.tickCount >= minTickCount
+	return m.isAbsent(unansweredIDs[0]) || m.recovery.tickCount >= m.recovery.connectingTickCount+omitHealthyTickCount
 }
 
 // mayHideCommitWithout reports whether a committed entry may be on omittedID and on voters with lost data only.

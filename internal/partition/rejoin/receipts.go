@@ -82,7 +82,7 @@ func (m *Machine) DescribeStop() *api.StoppedReplica {
 func (m *Machine) endRoundWithReceipt(absentID uint64) bool {
 	receipts, newest := m.service.Receipts.current.Load(), m.recovery.newest
 	own, peer := receipts.findReplica(m.service.NodeID, newest), receipts.findReplica(absentID, newest)
-	if own == nil && peer == nil || m.recovery.tickCount < omitUnhealthyTickCount || m.service.GetView()[absentID].IsHealthy() {
+	if own == nil && peer == nil || !m.isAbsent(absentID) {
 		return false
 	}
 	otherIDs := m.listQueriedNodes()

@@ -41,14 +41,15 @@ type recovery struct {
 	hasCount    bool
 	syncedCount uint64
 	tickCount   int
+	// connectingTickCount is the last tickCount at which the only unanswered voter was connecting.
+	connectingTickCount int
 	// initialState is that of the disk, and startReadID the last read of Receipts that had begun, at the start.
 	initialState *api.StoppedReplica
 	startReadID  uint64
 	usesReceipt  bool
 	// probeTime is when the last probe was sent.
-	probeTime time.Duration
-	// evidenceStartTime is when awaitEvidence began to wait, or 0.
-	evidenceStartTime time.Duration
+	probeTime    time.Duration
+	evidenceWait evidenceWait
 	// needsHistoryPoint is set from the end of the recovery until the replica has followed
 	// a leader, or has committed an logpb.HistoryPoint as the leader.
 	needsHistoryPoint bool

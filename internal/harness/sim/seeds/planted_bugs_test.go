@@ -63,6 +63,7 @@ var plantedScenarios = []struct {
 	{"TestCopiedDiskSeeds", runCopiedDiskSeed, plantedCopyBugs},
 	{"TestLateEvidenceSeeds", runLateEvidenceSeed, plantedDiskCheckBugs},
 	{"TestUnsharedEvidenceSeeds", runUnsharedEvidenceSeed, plantedVoterCheckBugs},
+	{"TestConnectingPeerSeeds", runConnectingPeerSeed, plantedConnectingPeerBugs},
 	{"TestDroppedTailSeeds", runDroppedTailSeed, plantedTailBugs},
 	{"TestDroppedSplitSeeds", runDroppedSplitSeed, plantedDroppedSplitBugs},
 	{"TestSplitOffRowsSeeds", runSplitOffRowsSeed, plantedSplitOffRowsBugs},
