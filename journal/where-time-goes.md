@@ -9,6 +9,7 @@ The main job takes about 180 cores for its servers alone, so one machine cannot 
 3. Do the fixes for lost handoffs, slow clients and slow links remove the failures of [the earlier runs](full-scale.md)?
 4. A second rehearsal on 36 nodes: the admission, the client's congestion limit and the elections have changed since the first table, and have only run on one machine. Do they fail or delay payments on separate, uneven machines?
 5. On 600 nodes, after the last fixes: does any payment fail, is any abort due to a switch, does the feed still lag beside the large commit, and do two saturated drivers still delay the others at twice the load?
+6. That run had twice the steal time of the first, lost the network of two machines, and could not verify its data. Does the same build verify, and meet the targets, on another set of machines?
 
 ## Method
 
