@@ -9,7 +9,7 @@ The main job takes about 180 cores for its servers alone, so one machine cannot 
 3. Do the fixes for lost handoffs, slow clients and slow links remove the failures of [the earlier runs](full-scale.md)?
 4. A second rehearsal on 36 nodes: the admission, the client's congestion limit and the elections have changed since the first table, and have only run on one machine. Do they fail or delay payments on separate, uneven machines?
 5. On 600 nodes, after the last fixes: does any payment fail, is any abort due to a switch, does the feed still lag beside the large commit, and do two saturated drivers still delay the others at twice the load?
-6. That run had twice the steal time of the first, lost the network of two machines, and could not verify its data. Does the same build verify, and meet the targets, on another set of machines?
+6. That run had twice the steal time of the first, two of its machines became unreachable, and it could not verify its data. Does the same build verify, and meet the targets, on another set of machines?
 
 ## Method
 
@@ -176,14 +176,168 @@ Two drivers with 40% of steal time saturated their own tunnels. Their medians ro
 
 None of those of [full-scale.md](full-scale.md) came back at 150,000 payments/s: no handoff was lost, all three drains of a zone were accepted, and the lost zone's partitions served throughout, also beside machines with 70% of steal time. That is one run, on machines that were less starved on average.
 
-## The targets after the work on saturation
+## The second table: e7fbfaa9, after the last fixes
 
-The job has not run on 600 nodes since. [speed-against-format-4.md](speed-against-format-4.md) has the alternating runs on one machine.
+The method is the same. A rehearsal on 36 nodes, at 0d761e29, failed none of 3.8 million payments. Its slowest took 0.4 s outside the faults and 1.1 s in the zone's loss, and its feed lagged by 12 s beside the large commit.
+
+Two runs at full size followed, a quarter of an hour apart. **The hosts were much busier than for the first table,** so the tables do not compare the builds. Steal took 23 to 26% of the servers' cores in the steady phase instead of 11%, and a bare payment without load took 18 to 19 ms instead of 8.8. The earlier build did not run on these machines. This section has the second run, and [the next](#the-run-that-did-not-recover) has the first and worse one.
+
+63,069,182 payments committed, and **7,899 failed,** all in one starved driver; 19 of their outcomes were unknown. The balances, the ledger and all 14 parts of the feed verified.
+
+| Measure | Result | Limit | How the limit was counted |
+|---|---|---|---|
+| Typical payment outside the faults | 21 to 34 ms | 18 to 32 ms | The bare payments of the same phase. The ratio is 1.0 to 1.2 |
+| Its p99 | 283 to 732 ms | 205 to 268 ms | The same. The ratio is 1.4 to 1.8, but **3.2 and 2.3** in the two phases in which that driver saturated |
+| The slowest outside the faults | **37 s,** and **19 s** in the other drivers (target 1 s) | | |
+| The slowest in the crash; in the zone's loss | 2.2 s; **4.4 s** (target 3 s) | 0.5 to 0.75 s | As above. The crashed machine was degraded and led nothing, so the crash caused no failover |
+| Server CPU per payment, with the feed | 1.17 to 1.40 ms | 0.6 ms | As above |
+| Storm of 60,000: drain; slowest commit | 3.1 s; 451 ms | | All survived. Its driver had 69% of steal time |
+| 500 MB across three switches: write; pause | 29 s; 70 ms | | Committed |
+| Lag of the feed: median; beside that commit | 0.8 s; 16 s | | Also 11 to 18 s for all readers while that driver saturated, and 33 and 36 s for two after their initial scans |
+
+The benchmark counts **3,277 switch aborts,** which is every abort that is neither a conflict nor traced to a failover. 3,210 were in the saturated driver and 66 in one other, and nearly all were timeouts and cancellations. 375 attempts lost their context, and 358 of those were traced to a failover. One more had a failover on one of its partitions. The saturated driver's 16 are not traced. The 12,213 takeovers without a handoff in the collected logs all gave a lost leader as their reason.
+
+### Payments, ms
+
+| Phase | Per second | Failed | p50 | p99 | Slowest | Bare p50 | Bare p99 | p99 by driver: 50% / 90% / last | Last driver |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 149,802 | 0 | 33.5 | 450 | 10,789 | 32.0 | 268 | 213 / 466 / 9,585 | 176 (61% steal) |
+| large transaction | 150,030 | 0 | 27.9 | 340 | 18,235 | 27.7 | 229 | 182 / 390 / 12,820 | 225 (41% steal) |
+| storm | 149,990 | 0 | 25.3 | 283 | 19,284 | 25.5 | 206 | 160 / 297 / 18,137 | 225 (73% steal) |
+| restart 0 | 149,970 | 0 | 23.5 | 359 | 9,658 | 21.4 | 205 | 158 / 236 / 5,648 | 225 (74% steal) |
+| restart 1 | 149,859 | 525 | 20.9 | 732 | 30,917 | 18.5 | 227 | 167 / 216 / 19,628 | 230 (54% steal) |
+| restart 2 | 150,238 | 7,374 | 20.9 | 474 | 37,388 | 17.9 | 206 | 196 / 236 / 31,621 | 230 (59% steal) |
+| crash | 149,861 | 0 | 20.3 | 253 | 2,175 | 18.0 | 169 | 134 / 208 / 1,453 | 230 (64% steal) |
+| crash return | 149,821 | 0 | 19.1 | 197 | 1,384 | 17.5 | 147 | 112 / 176 / 786 | 230 (65% steal) |
+| zone loss | 150,020 | 0 | 24.7 | 546 | 4,448 | 19.0 | 155 | 413 / 574 / 3,813 | 225 (72% steal) |
+| zone return | 149,979 | 0 | 19.6 | 188 | 1,658 | 17.1 | 153 | 135 / 183 / 969 | 170 (61% steal) |
+
+### Steps in the client, mean ms
+
+| Phase | Typical: driver | retries | read | commit | Slowest 1%: driver | retries | read | commit |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 1.2 | 0.01 | 14.1 | 29.9 | 55.1 | 4.6 | 593 | 205 |
+| large transaction | 0.60 | 0.00 | 6.7 | 15.8 | 28.7 | 0.61 | 823 | 163 |
+| storm | 0.63 | 0.00 | 6.7 | 15.6 | 18.9 | 0.47 | 2,003 | 136 |
+| restart 0 | 0.57 | 0.00 | 6.8 | 15.4 | 53.0 | 1.3 | 485 | 188 |
+| restart 1 | 0.60 | 0.00 | 7.0 | 15.0 | 228 | 219 | 3,142 | 736 |
+| restart 2 | 0.59 | 0.00 | 6.9 | 15.1 | 169 | 194 | 2,698 | 474 |
+| crash | 0.59 | 0.00 | 6.9 | 15.1 | 18.9 | 0.20 | 116 | 113 |
+| crash return | 0.58 | 0.00 | 6.8 | 15.0 | 16.8 | 0.26 | 103 | 103 |
+| zone loss | 0.57 | 0.00 | 6.0 | 16.3 | 11.4 | 10.6 | 731 | 130 |
+| zone return | 0.56 | 0.00 | 6.7 | 15.3 | 7.5 | 0.23 | 97.9 | 107 |
+
+### Phases on a leader, mean ms
+
+| Phase | admission | queue | lock_wait | execution | replication | idle | One sync | Slow, % | Their phases | Switches | Failovers |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 11.3 | 0.62 | 0.35 | 0.00 | 14.7 | 17.6 | 3.9 | 5.4 | 205 / 4.3 / 5.1 / 0.00 / 43.0 / 114 | 7,840 | 12 |
+| large transaction | 11.1 | 0.49 | 0.17 | 0.00 | 12.8 | 13.7 | 3.4 | 3.7 | 296 / 4.1 / 2.8 / 0.03 / 41.7 / 92.0 | 12,657 | 0 |
+| storm | 21.6 | 0.42 | 0.12 | 0.00 | 11.3 | 33.0 | 3.2 | 3.0 | 712 / 3.8 / 2.0 / 0.00 / 36.7 / 773 | 5,796 | 0 |
+| restart 0 | 4.8 | 0.54 | 0.18 | 0.00 | 11.1 | 85.8 | 2.8 | 3.8 | 126 / 4.1 / 3.3 / 0.00 / 39.0 / 2,038 | 15,418 | 0 |
+| restart 1 | 14.8 | 0.52 | 1.5 | 0.00 | 9.6 | 21.1 | 2.6 | 3.3 | 447 / 5.2 / 44.1 / 0.00 / 35.8 / 392 | 20,910 | 0 |
+| restart 2 | 41.3 | 0.61 | 1.0 | 0.00 | 10.0 | 19.7 | 2.5 | 3.3 | 1,241 / 7.1 / 28.6 / 0.00 / 48.7 / 347 | 18,967 | 0 |
+| crash | 0.71 | 0.43 | 0.12 | 0.00 | 8.7 | 10.8 | 2.5 | 2.1 | 31.1 / 5.8 / 3.2 / 0.00 / 31.7 / 113 | 783 | 0 |
+| crash return | 0.33 | 0.35 | 0.07 | 0.00 | 8.1 | 9.3 | 2.4 | 1.2 | 24.3 / 4.5 / 2.3 / 0.00 / 31.0 / 105 | 3,324 | 0 |
+| zone loss | 3.4 | 0.75 | 0.25 | 0.00 | 16.3 | 10.3 | 2.4 | 4.5 | 72.7 / 6.6 / 4.2 / 0.00 / 74.0 / 64.0 | 1,269 | 12,235 |
+| zone return | 0.67 | 0.52 | 0.08 | 0.00 | 9.5 | 8.6 | 2.4 | 1.5 | 40.4 / 7.9 / 2.5 / 0.00 / 57.1 / 65.4 | 3,538 | 0 |
+
+### Cores of the servers, %
+
+| Phase | User | System | Probes | Other | Steal | Disk wait | Idle | Run queue | µs per payment | Segments per payment | Resent, % |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 11.5 | 8.2 | 0.86 | 22.4 | 23.3 | 4.4 | 29.3 | 27.6 | 1,182 | 48.6 | 0.03 |
+| large transaction | 11.9 | 8.1 | 0.85 | 23.7 | 21.0 | 4.3 | 30.3 | 26.4 | 1,194 | 50.2 | 0.02 |
+| storm | 11.9 | 7.8 | 0.84 | 24.1 | 19.7 | 4.2 | 31.5 | 24.5 | 1,175 | 50.6 | 0.02 |
+| restart 0 | 12.3 | 7.7 | 1.2 | 25.1 | 17.1 | 4.3 | 32.2 | 25.3 | 1,195 | 50.0 | 0.01 |
+| restart 1 | 11.9 | 7.6 | 1.2 | 25.1 | 15.5 | 4.4 | 34.3 | 22.9 | 1,166 | 48.7 | 0.01 |
+| restart 2 | 12.6 | 7.9 | 1.2 | 25.7 | 14.4 | 4.4 | 33.9 | 24.6 | 1,221 | 49.5 | 0.01 |
+| crash | 12.9 | 7.9 | 1.2 | 25.3 | 14.4 | 4.0 | 34.3 | 23.3 | 1,248 | 50.6 | 0.01 |
+| crash return | 13.5 | 8.2 | 1.2 | 25.6 | 14.1 | 4.0 | 33.6 | 24.6 | 1,293 | 51.9 | 0.01 |
+| zone loss | 11.4 | 6.1 | 0.68 | 18.3 | 9.6 | 2.5 | 51.4 | 21.2 | 1,060 | 35.3 | 0.10 |
+| zone return | 14.7 | 8.9 | 1.2 | 25.2 | 13.2 | 4.8 | 32.1 | 29.5 | 1,399 | 50.6 | 0.01 |
+
+### Cores of the drivers, %
+
+| Phase | User | System | Probes | Other | Steal | Disk wait | Idle | Run queue | µs per payment | Segments per payment | Resent, % |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 8.6 | 7.0 | 0.70 | 19.9 | 23.8 | 0.00 | 40.0 | 24.6 | 283 | 13.6 | 0.07 |
+| large transaction | 8.8 | 6.1 | 0.69 | 20.6 | 21.5 | 0.00 | 42.2 | 22.7 | 269 | 13.5 | 0.05 |
+| storm | 8.8 | 6.1 | 0.68 | 20.9 | 21.1 | 0.00 | 42.4 | 22.5 | 269 | 13.5 | 0.04 |
+| restart 0 | 9.1 | 6.5 | 0.66 | 21.2 | 18.6 | 0.00 | 44.0 | 21.9 | 279 | 13.4 | 0.03 |
+| restart 1 | 9.4 | 6.1 | 0.66 | 21.5 | 17.5 | 0.00 | 44.8 | 21.4 | 281 | 13.5 | 0.05 |
+| restart 2 | 9.5 | 6.1 | 0.65 | 21.3 | 17.0 | 0.00 | 45.5 | 20.7 | 280 | 13.3 | 0.04 |
+| crash | 9.0 | 6.1 | 0.66 | 20.8 | 17.8 | 0.00 | 45.6 | 20.6 | 272 | 13.1 | 0.04 |
+| crash return | 9.0 | 6.0 | 0.65 | 21.0 | 17.2 | 0.00 | 46.2 | 19.9 | 271 | 13.1 | 0.03 |
+| zone loss | 10.4 | 6.7 | 0.54 | 21.8 | 15.2 | 0.00 | 45.3 | 22.4 | 309 | 13.5 | 0.51 |
+| zone return | 9.2 | 6.1 | 0.72 | 21.7 | 14.6 | 0.00 | 47.6 | 19.2 | 275 | 13.2 | 0.03 |
+
+### Completion, s
+
+| Step | Count | 50% | 90% | Last | Last machines |
+|---|--:|--:|--:|--:|--:|
+| load | 90 | 6.8 | 10.9 | 18.9 | 199 (76% steal), 191 (66% steal), 217 (67% steal) |
+| zone 0: no leaders | 167 | 1.2 | 1.2 | 1.3 | 34 (49% steal), 10 (47% steal), 8 (43% steal) |
+| zone 0: exited | 200 | 0.45 | 0.54 | 1.2 | 23 (67% steal), 2 (67% steal), 5 (56% steal) |
+| zone 0: recovered | 200 | 2.4 | 4.0 | 8.1 | 23 (67% steal), 5 (56% steal), 2 (67% steal) |
+| zone 0: followers current | 193 | 3.2 | 6.0 | 10.3 | 82 (32% steal), 78 (37% steal), 87 (48% steal) |
+| zone 1: no leaders | 170 | 0.61 | 0.63 | 1.0 | 85 (55% steal), 89 (25% steal), 62 (60% steal) |
+| zone 1: exited | 200 | 0.44 | 0.51 | 1.1 | 77 (71% steal), 85 (23% steal), 54 (63% steal) |
+| zone 1: recovered | 200 | 2.0 | 3.6 | 8.7 | 77 (71% steal), 54 (63% steal), 67 (68% steal) |
+| zone 1: followers current | 231 | 3.4 | 10.6 | 16.8 | 39 (20% steal), 108 (26% steal), 55 (2% steal) |
+| zone 2: no leaders | 150 | 0.62 | 0.64 | 1.0 | 128 (67% steal), 146 (53% steal), 139 (7% steal) |
+| zone 2: exited | 200 | 0.46 | 0.52 | 0.89 | 128 (62% steal), 123 (59% steal), 105 (24% steal) |
+| zone 2: recovered | 200 | 2.2 | 3.5 | 8.3 | 128 (62% steal), 105 (24% steal), 132 (68% steal) |
+| zone 2: followers current | 74 | 3.0 | 7.9 | 13.8 | 87 (16% steal), 55 (13% steal), 11 (15% steal) |
+| crash: all leaders known | 3 | 4.8 | 4.9 | 4.9 | 6 (13% steal), 114 (30% steal), 13 (14% steal) |
+| crash return: recovered | 4 | 17.3 | 18.0 | 18.0 | 77 (55% steal) |
+| crash return: followers current | 22 | 15.2 | 17.2 | 17.4 | 27 (29% steal), 7 (11% steal), 124 (13% steal) |
+| zone loss: all leaders known | 328 | 1.8 | 2.0 | 2.7 | 115 (43% steal), 123 (49% steal), 67 (60% steal) |
+| zone return: recovered | 200 | 3.2 | 7.3 | 24.3 | 39 (78% steal), 48 (48% steal), 33 (63% steal) |
+| zone return: followers current | 366 | 5.2 | 12.2 | 23.6 | 89 (10% steal), 141 (21% steal), 147 (7% steal) |
+| verify | 90 | 25.0 | 33.8 | 51.5 | 170 (51% steal), 229 (58% steal), 191 (42% steal) |
+
+### What it shows
+
+**The typical payment still waits for the network and the sync,** at 1.0 to 1.2 times the bare one. The nodes compute as much per payment as before.
+
+**The tail is the slow clients'.** The slowest 1% spend most of their time in the read, and a leader's slow transactions wait longest for a permit: 126 to 1,241 ms, where the first table had 4. In most intervals only one to three drivers had a payment above 1 s, and they were the starved ones. Whether the permits make those wait longer than they must is not traced.
+
+**One saturated driver delays all others.** From 240 to 315 s, driver 230 could not carry its load, at 54 to 59% of steal time. It refused 7,164 of its own payments, as designed. But in 10 of those 15 intervals, over 80 of the 90 drivers had a payment above 1 s, and the wait for locks of slow transactions rose tenfold. This is the failure that the first table saw only at twice the load. The probable cause is the same: a driver sends each of 600 nodes about three transactions a second, too few to be detected as slow. So **question 5 has the answer yes:** slow drivers still delay the others. Twice the load was not run again.
+
+## The run that did not recover
+
+The first run at e7fbfaa9 committed 59 million payments and **failed 1,265,890,** by the reports of 86 of the 90 drivers. **Its data was not verified,** since 1,200 partitions had no leader at its end.
+
+| Phase | Per second | Failed | p50 | p99 | Slowest | Bare p50 | Bare p99 | p99 by driver: 50% / 90% / last | Last driver |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| steady | 141,990 | 32,106 | 39.1 | 587 | 24,297 | 37.5 | 341 | 226 / 472 / 16,073 | 196 (73% steal) |
+| large transaction | 141,939 | 145,524 | 27.7 | 372 | 55,902 | 27.4 | 298 | 177 / 393 / 39,846 | 196 (71% steal) |
+| storm | 141,667 | 60,902 | 27.3 | 250 | 82,444 | 26.7 | 252 | 152 / 242 / 48,857 | 196 (74% steal) |
+| restart 0 | 142,119 | 59,226 | 25.0 | 264 | 54,559 | 21.9 | 248 | 170 / 226 / 47,645 | 196 (65% steal) |
+| restart 1 | 142,153 | 40,176 | 26.3 | 348 | 57,639 | 22.6 | 236 | 192 / 303 / 41,648 | 196 (54% steal) |
+| restart 2 | 142,396 | 32,621 | 26.1 | 408 | 64,750 | 22.4 | 214 | 176 / 287 / 31,375 | 196 (44% steal) |
+| crash | 142,777 | 8,289 | 26.4 | 885 | 51,249 | 23.7 | 225 | 191 / 261 / 9,986 | 196 (34% steal) |
+| crash return | 141,986 | 17,431 | 31.4 | 1,047 | 68,944 | 27.9 | 344 | 377 / 502 / 40,698 | 196 (46% steal) |
+| zone loss | 134,142 | 25,923 | 52.7 | 5,816 | 58,327 | 36.3 | 1,107 | 2,006 / 2,314 / 30,605 | 196 (36% steal) |
+| zone return | 124,912 | 593,919 | 72.7 | 18,727 | 65,667 | 49.9 | 1,301 | 12,919 / 14,352 / 34,570 | 196 (24% steal) |
+
+- **Before the zone's loss,** one driver with over 70% of steal time was saturated from the start, and failed 390,599 payments. A second failed 3,646. The others had payments of 2 to 30 s throughout, and failed 2,030 from 295 s on. The first errors that were read name a busy key.
+- **In the zone's loss,** two machines of another zone, at 55 to 80% of steal time, ran out of CPU time. Each began to resend about 5,000 segments a second, and neither became reachable again, also after the load had ended. Their tunnels use their own cores. Whether the nodes' and drivers' new connections and pings sustained that state is not traced, and the last fixes added some of both.
+- **Their 1,200 partitions stopped,** because the returning zone's replicas had lost their power, and needed those voters. That is the known outage of three replicas. `diagnose` named the nodes and the remedy.
+- For some tens of seconds the drivers also could not reach a third machine, which kept its leaders.
+- The storm survived and verified. The 500 MB transaction committed, but its benchmark was slow enough to meet the first zone's restart, and failed there. The late storm also made five nodes refuse that zone's drain, correctly.
+
+## The targets
+
+[speed-against-format-4.md](speed-against-format-4.md) has the alternating runs on one machine.
 
 | Target | State | What stands in the way | Measurement |
 |---|---|---|---|
-| Full size: no failure, twice the bare latency, 3 s in faults | Met in one run | | Above |
-| Full size: at most 1 s outside the faults | Missed once, with 1.47 s | A starved machine keeps its leaders until its verdict | Above |
+| Full size: no payment fails, and none aborts by a switch | Met at 56ef28eb apart from 15 undated aborts, and missed in both runs at e7fbfaa9 | A driver or a machine that loses most of its CPU time. Tried: making a slow client the youngest, and a limit in the client. They keep most failures in that client, but not the delays | Above, and [client-congestion.md](client-congestion.md) |
+| Full size: twice the bare latency | The median is met in all runs outside the faults. The p99 is missed while a driver saturates | The same | Above |
+| Full size: at most 1 s, or 3 s in faults | Missed: 1.5 s and 1.5 s on the calmer hosts, and 37 s and 4.4 s on the busier | The same, and a starved machine keeps its leaders until its verdict. A node judges a client only by what it has seen itself; sharing that verdict between nodes was not tried | Above |
+| Full size: the 500 MB transaction commits | Met in all three runs | | Above |
 | 1.5 s after a pause with 3,000 clients | Met at 9,900 to 11,400 payments/s on an idle machine, and missed with 2.3 to 3.5 s at 13,000 | A backlog of over a second waits behind fresh calls | [many-clients.md](many-clients.md) |
 | A crash during a catch-up | Missed: 8 to 10 s, and its reproduction passed one late run and failed 29,805 payments in another, whose verification was then interrupted | The same | [second-crash.md](second-crash.md) |
 | A client that is short of CPU keeps its transactions | Missed: it passed three runs, and then failed two on a shared machine. Those had 5 and 1 timeouts, where the bug began with 7,763 | Not traced | [client-congestion.md](client-congestion.md) |
