@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -18,8 +19,12 @@ func dropPackets(t *testing.T, socket syscall.Conn) {
 	require.NoError(t, err)
 	require.NoError(t, raw.Control(func(descriptor uintptr) {
 		program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program))
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
 	}))
+	if errors.Is(err, unix.EPERM) && unix.Geteuid() != 0 {
+		t.Skip("this kernel lets only root attach a filter to a TCP socket")
+	}
+	require.NoError(t, err)
 }
 
 func TestOnlyUnacknowledgedConnectionIsLosingPackets(t *testing.T) {
