@@ -1,9 +1,10 @@
 # Checking the promises
 
-Seven independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
+Eight independent checks, newest first. Each was made by a model that wrote neither the product nor its tests.
 
 | Commit | Where | Result |
 |---|---|---|
+| e7fbfaa9 | One machine, 21 scenarios | No wrong answer in about 440,000 commits, and no missed time bound where one was measured |
 | b4b965b to 42969d2 | One machine, 11 scenarios | No wrong answer in about 200,000 commits, over 50 restores and three feed readers. Three findings about delays |
 | 44cfaba | One machine, 29 scenarios | No wrong answer or missed time bound in about 900,000 commits |
 | de31105 to 263a5d1 | One machine, 44 scenarios | No wrong answer in about 2.3 million commits, 187 backups and 16 restores |
@@ -11,6 +12,95 @@ Seven independent checks, newest first. Each was made by a model that wrote neit
 | b8e1754 | Five machines | No wrong answer in 1,934,086 attempts. A compaction can delay a node's start by over 10 s |
 | cff9ea1 | One machine, 28 scenarios | No wrong answer in 480,038 attempts. Four faults were found up to that commit |
 | 2526d38 | Several machines, and one | No wrong answer. Four findings about delays |
+
+## Check of e7fbfaa9, on one machine
+
+No wrong answer in about 440,000 recorded commits of 21 scenarios, and no missed time bound in the runs that measured one.
+
+### Method
+
+Each node is an unchanged process in its own network namespace. A recorder, which shares no code with the product's checker, uses the Go client, the gateway and the command line. It sends short deadlines, resends, concurrent copies, stale tokens and status queries.
+
+The checker searches each group of 24 keys for a serial order that respects real time. It matches the feed with the commits, and compares every snapshot, export and restore with the state at its instant. Afterwards every partition must serve, and `check replicas` must pass.
+
+It rejected 182 of 185 planted violations of 37 kinds, and each kind at least twice. The three misses were named snapshots with another time, and were not examined. In a first attempt it missed both kinds of wrong status, because the planting step had removed most of the transactions that those answers belong to.
+
+A run has 60 s of load on three CPUs, with 1% of steal time on the machine. Two planned runs had 8 and 12 CPUs, and 12%. Data is on tmpfs, except for power loss. Switches, drains, splits and moves accompany nearly all scenarios.
+
+| Scenario | Events | Commits per run | Result |
+|---|---|---|---|
+| Planned | SIGTERM, with rebuilds disabled and 200 open transactions | 52,601; 61,803; 43,991 | Valid |
+| Planned, five replicas | Drains and SIGTERM of zones, 20 ms apart | 20,825 | Valid |
+| Five replicas, disks | Two empty or old disks, restarts beside a dead node, backups | 14,965 | Valid |
+| The same, distant | TLS, 80 ms between nodes, kills of all | 1,389 | Valid |
+| Four of five | Two nodes lost, a third restarted, a fourth crashed | 5,219 | Valid |
+| Resize | Three and five replicas in turn, kills of zones, empty and old disks | 9,411 | Valid |
+| Upgrade | From 1adb5090, with kills, pauses and cuts | 16,088; 17,465; 15,176 | Valid, but see 1 |
+| Short retention | 20 s, and clients that are paused, killed or have wrong clocks | 4,495; 4,781 | Valid, but see 2 |
+| Power loss | Of one node or all, and stalled disks | 18,569; 14,363; 16,630 | Valid, but see 3 |
+| Full disks | On one to three nodes, and one wrong clock | 11,904 | Valid |
+| Bulk rows | Empty and old disks, slow links, replica checks under load | 5,974 | Valid |
+| Clocks | All wrong by up to 5 s, with kills and cuts | 12,586 | Valid |
+| Lost node | Six runs of `partition recover --confirm` | 8,219 | Valid |
+| Clones | A second process on a copy of a disk | 6,680 | Valid |
+| Client cuts | Between clients and nodes | 1,584 | Valid |
+| Replacement | Decommissions and joins, with kills and pauses | 18,992 | Valid |
+| TLS | Certificate reloads, kills, cuts and old disks | 13,964 | Valid |
+| Import and export | 19 exports, whole or from a plan, and 19 round trips of binary rows with a killed import, under faults | 10,740; 7,670 | Valid, but see 4 |
+| Java, two scenarios | Kills, pauses, cuts, resets and latency spikes | 3,524 and 2,259, beside 3,808 of the recorder | Valid |
+| Rival commits | 40 s with about 4,000 pairs of different commits of one token | 8,492; 7,190 | Valid, but see 3 |
+
+The Java worker has a simpler checker, which was not tested with planted violations. It compares ledger rows, account versions, `get`, snapshots and a feed consumer with the outcomes.
+
+### Rejected runs
+
+1. One feed read failed as interrupted after a split, while all nodes still ran 1adb5090. That is a known bug of that release.
+2. A client whose clock was 30 s behind, with a retention of 20 s, was refused as expired, as the guarantees allow. The recorder also crashed in a client whose clock was an hour behind. The rerun set no clock back by more than 8 s.
+3. Twice the recorder took a committed transaction for aborted, because neither of two rival commits returned success. Both followed an abandoned `Execute`. In the run that logged the answers, the winner's first copy timed out, and its resend and the rival both got `ALREADY_EXISTS`, which says that it has committed. [gateway.md](gateway.md) explains that case. In the power-loss run the same cause is an inference. Without an abandoned `Execute`, 3,784 pairs had one success and one `ALREADY_EXISTS`, or two aborts.
+4. An import and an export that started while all nodes were down could not connect. The rerun repeated such commands.
+
+### Time bounds
+
+Four nodes with 24 partitions and real syncs shared six or seven CPUs with the load: about 2,000 commits a second, 2,000 open transactions and an archive. Each kind of event had two runs of 60 to 80 s, with 2 to 22% of steal time. None of 1.6 million short and 424,000 open transactions failed. Rebuilds were enabled only for kills and pauses.
+
+| Event | Count | Worst result | Bound |
+|---|---|---|---|
+| None, one run | | Commit in 26 ms | |
+| Switch | 419 | Commit in 50 ms | 2 s |
+| Drain | 83 | Commit in 68 ms | 2 s |
+| SIGTERM | 20 | Commit in 63 ms, exit after 385 ms | 2 s for the commit |
+| Kill of a node | 20 | Commit in 82 ms | An election |
+| Pause of a node, for 2 or 7 s | 22 | Commit in 517 ms | An election |
+| A client with 48 locks is killed or stopped, half of them beside a drain | 72 | All 48 keys written after 1.94 s; the medians were 1.3 to 1.7 s | 2 s |
+| Archive's lag, when `status` returns | All runs | 9.0 s in one run with pauses, and otherwise 4.6 s | 10 s |
+
+In the planned scenarios, the slowest commit without conflicts took 734 ms, and the archive's lag reached 6.5 s. It reached 11 to 26 s in four runs that stopped all nodes at once, where the bound does not apply. With all clocks wrong by up to 5 s it reached 11.6 s; the manual allows 5 s more for clocks that are ahead, but that cause was not confirmed.
+
+The product's own benchmarks ran once each, on ten CPUs. In `bench storm`, 60,000 of 60,000 transactions survived a drain and a SIGTERM, and the slowest commits took 79 and 46 ms. In `bench large-txn`, 500 MB committed across switches, and the slowest payment took 93 ms.
+
+### Result per promise
+
+| Promise | Record | Result |
+|---|---|---|
+| Acknowledged commits are durable, and a deposed leader acknowledges none | All with faults | Held |
+| Exactly once, atomic, no effects of an abort, and a definite status | All | Held |
+| Strict serializability, linearizable `Get`, conditions, floors and ceilings | All, also with wrong clocks | Held |
+| Open transactions survive planned changes, and the client rebuilds after a failover | Planned, and the time bounds | Held |
+| A feed has exactly the commits, in order, also from cursors and initial scans; named snapshots match it | All but full disks, lost node, Java and rival commits | Held |
+| A restore has exactly the commits up to its instant; backups and exports show one instant | Those with an archive, five replicas with disks, import and export | Held, and no archive began a second generation |
+| Five replicas survive two failures or two lost disks | Five replicas with disks, four of five | Held |
+| Resent and rival gateway commits apply at most once, and no abandoned `Execute` commits | All; the upgrade has only resends | Held |
+| The Java client commits once, and its feed consumer sees each commit once | Java | Held |
+| An upgrade serves throughout, apart from the faults | Upgrade | No wrong answer; one commit without conflicts took 16 s under faults, which was not examined |
+
+### Not checked
+
+- Production scale, several machines, thousands of clients and overload.
+- Accepted losses, undetectable rollbacks, corrupt files and failed syncs.
+- Kafka, S3, encrypted archives and CSV.
+- Roles, key prefixes, revocation and the audit log.
+- The size limits, placement rules, balancing, alerts and the console.
+- Time bounds under cuts, stalled disks and several simultaneous faults.
 
 ## Check of b4b965b to 42969d2, on one machine
 

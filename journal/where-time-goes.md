@@ -339,8 +339,8 @@ The first run at e7fbfaa9 committed 59 million payments and **failed 1,265,890,*
 | Full size: at most 1 s, or 3 s in faults | Missed: 1.5 s and 1.5 s on the calmer hosts, and 37 s and 4.4 s on the busier | The same, and a starved machine keeps its leaders until its verdict. A node judges a client only by what it has seen itself; sharing that verdict between nodes was not tried | Above |
 | Full size: the 500 MB transaction commits | Met in all three runs | | Above |
 | 1.5 s after a pause with 3,000 clients | Met at 9,900 to 11,400 payments/s on an idle machine, and missed with 2.3 to 3.5 s at 13,000 | A backlog of over a second waits behind fresh calls | [many-clients.md](many-clients.md) |
-| A crash during a catch-up | Missed: 8 to 10 s, and its reproduction passed one late run and failed 29,805 payments in another, whose verification was then interrupted | The same | [second-crash.md](second-crash.md) |
-| A client that is short of CPU keeps its transactions | Missed: it passed three runs, and then failed two on a shared machine. Those had 5 and 1 timeouts, where the bug began with 7,763 | Not traced | [client-congestion.md](client-congestion.md) |
+| A crash during a catch-up | Missed: 3 to 8 s, from 8 to 10 | The same | [second-crash.md](second-crash.md) |
+| A client that is short of CPU keeps its transactions | Missed: at 3cefc33e it failed three of three runs on a shared machine, with 1 to 71 timeouts, where the bug began with 7,763 | Not traced | [client-congestion.md](client-congestion.md) |
 | A linear storm | Met, in single runs | | [drain-preemption.md](drain-preemption.md) |
 | 1 s on a quarter of a core | Missed: 1.8 to 2.4 s, from 18 | Moving 90 MB takes about 500 ms of CPU time, and the quota gives 250 a second | The same |
 | 50 µs per payment | Missed: 136, from 146, over 45 s. Ten minutes were not run | A flat profile, and most of a Raft round per payment | [payment-cpu.md](payment-cpu.md), [storage-share.md](storage-share.md) |

@@ -6,6 +6,7 @@ package knownissues
 var knownIssues = []knownIssue{
 	{name: "wide-snapshot-delays-payments", reason: `BUG: the slowest payment took`},
 	{name: "named-snapshot-delays-payments", reason: `BUG: the slowest payment took`},
+	{name: "long-key-prefix-slows-conditions", reason: `BUG: the commit with \d+ conditions ended .* is unknown`},
 	// The fault model of docs/failures.md has this case.
 	{name: "recover-report-omits-half-payment", reason: `expected a total of 200, and the report omits the payment`},
 	{name: "restart-after-peer-death-blocks-partition", reason: `with two of three replicas running, the partition accepted no write`, cpuCount: 2},
