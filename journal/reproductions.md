@@ -168,3 +168,16 @@ It has no scripts. These tests use a browser.
 | A filter that cannot be cleared | Fixed | `TestConsoleClearsFilterThatMatchesNoNode` |
 | The age of a stale page | Fixed | `TestConsoleNoticesFrozenServingNode` |
 | Leader changes omit the metadata partition | Fixed | `TestConsoleListsLeaderChangeOfMetadataPartition` |
+
+## The run at e7fbfaa9
+
+Each script ran once, on three or four CPUs of a shared machine. Two had an adapted set-up, with the same check: one expects format version 5, and one has a fault that is 4 s longer.
+
+| Scripts | Passed |
+|---|---|
+| Losses and wrong answers | All 27 |
+| Fixed before 1adb5090 | 120 of 123. Two more failed in their set-up, and passed on eight CPUs. [One shows a regression](bugs/long-key-prefix-slows-conditions.md) |
+| Running majorities | 12 of 15. Two have no safe fix with three replicas, and one expects commits on two of five |
+| Limits and disks | All 7 |
+| Archives and connectors | All 21 |
+| Switches, slow links and saturation | Not run as a set. The starved client's script [still fails](where-time-goes.md#the-targets) |
