@@ -275,6 +275,8 @@ func TestDamagedArchiveIsRefusedBeforeAnyWrite(t *testing.T) {
 	damageTimestamp := fmt.Sprint(time.Now().UnixNano())
 	source.waitUntilArchived(time.Now().Add(2 * time.Second))
 	source.runArchiveCommand("stop", intact)
+	// A canceled upload removes its temporary file after "stop" has returned, which would fail the copies below.
+	source.requireSuccess(source.Stop())
 
 	target := startOtherCluster(t)
 	flipByte := func(path string) error {
